@@ -31,3 +31,11 @@ func TestTheConsolesFiguresAreTrueOrSayThatTheyAreBounds(t *testing.T) {
 	h := startCluster(t, 3)
 	browse(t, "figures.js", "CONSOLE_URL="+h.node(0).API().URL, "AMQP_URL="+h.node(1).AMQPURL())
 }
+
+func TestTheConsoleFindsDropsLoudClientsAndTheCostOfADrain(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, 4)
+	other := h.node(3)
+	defer other.Kill()
+	browse(t, "counts.js", "CONSOLE_URL="+h.node(0).API().URL, "AMQP_URL="+h.node(1).AMQPURL(), fmt.Sprint("OTHER_PID=", other.PID()), "OTHER_NAME="+other.Name)
+}

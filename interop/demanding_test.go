@@ -387,7 +387,7 @@ func TestQuarantineIsMovedBackByOneCommand(t *testing.T) {
 	eventually(t, "the status warns", warns)
 	must(t, errorOf(c.QueueDelete("gone", false, false, false)))
 	wantEqual(t, "the output", h.command(t, "quarantine", "move-back"),
-		"Moved 2 messages back.\nLeft 2 messages in quarantine, whose queues are unknown, gone or full.\n")
+		"Moved 2 messages back.\nLeft 2 messages in quarantine: queue 'gone' no longer exists.\n")
 	wantEqual(t, "the routing key", c.expect("work", "1", "2").RoutingKey, "work")
 	c.expect("amq.quarantine", "1", "2")
 	eventually(t, "the warning ends", func() bool { return !warns() })

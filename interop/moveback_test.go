@@ -34,7 +34,8 @@ func (s *letterScene) kill(queue string, m amqp.Publishing) {
 
 func (s *letterScene) moveBack() (answer rabbit.MovedBack) {
 	s.api.do(s.t, "POST /api/queues/%2F/dead/move-back", `{}`, &answer)
-	answer.Total = 0
+	wantEqual(s.t, "it says why some are left", answer.LeftBecause != "", answer.Left > 0)
+	answer.Total, answer.LeftBecause = 0, ""
 	return answer
 }
 

@@ -77,7 +77,7 @@ func TestALetterInQuarantineWithoutItsQueuesNameIsLeftForThatReason(t *testing.T
 	republishToQuarantine(t, h, "", wire.Properties{})
 	c.sendMessage("", meta.QuarantineQueue, amqp.Publishing{Headers: table{"x-drover-died-in": "jobs"}})
 	wantEqual(t, "the output", h.command(t, "quarantine", "move-back"),
-		"Moved 1 message back.\nLeft 2 messages in quarantine, whose queues are unknown, gone or full.\n")
+		"Moved 1 message back.\nLeft 2 messages in quarantine: no record says in which other queue they died.\n")
 }
 
 func TestARepublishedLetterWithFullHeadersMovesBack(t *testing.T) {

@@ -229,6 +229,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [rolling-restarts](rolling-restarts.md) | `drover roll`, and two ways in which a stop skipped its handovers |
 | [six-pods](six-pods.md) | the size of the Kubernetes example, and when a pod may stop |
 | [helm-chart](helm-chart.md) | how pods log in, scale and are probed |
+| [counters](counters.md) | where messages went, who is loud and what a drain cost: counts that the proposer keeps in memory, and a record in the metadata |
 | [operator-surface](operator-surface.md) | the commands, the API and the console |
 | [daily-work](daily-work.md) | peeking, moving back and metrics for each queue; what a list of queues cost; the console at 100,000 queues |
 | [mqtt](mqtt.md) | MQTT over queues and bindings; why client IDs, wills and retained messages are in the metadata; QoS 2 |

@@ -30,6 +30,16 @@ groups:
           summary: "{{ $value }} queues cannot go on by themselves"
           description: "`drover status` names them, with the cause and the remedy."
 
+      # Purges, deletes, the end of a temporary queue and de-duplication drop messages on purpose, and are left out.
+      # If your applications rely on a TTL or a length limit, or publish to topics that nobody may have bound, silence that reason.
+      - alert: DroverMessagesDropped
+        expr: sum by (job, reason) (increase(drover_messages_dropped_total{reason!~"purged|queue_deleted|queue_ended|duplicate"}[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Messages are being dropped: {{ $labels.reason }}"
+          description: "`drover drops` names the queue or exchange, and the client."
+          runbook: docs/runbooks/missing-messages.md
+
       - alert: DroverPublishesNacked
         expr: sum by (job) (rate(drover_messages_nacked_total[2m])) > 0
         for: 5m

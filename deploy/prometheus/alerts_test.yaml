@@ -68,3 +68,14 @@ tests:
       - expr: count(ALERTS{alertname="DroverNoTargets", alertstate="firing"})
         eval_time: 4m
         exp_samples: [{labels: "{}", value: 1}]
+
+  - name: drops are noticed, unless they were asked for or a node has only restarted
+    interval: 1m
+    input_series:
+      - {series: 'drover_messages_dropped_total{job="drover", instance="a", reason="unroutable"}', values: "0x10 3x10"}
+      - {series: 'drover_messages_dropped_total{job="drover", instance="a", reason="purged"}', values: "0x10 3x10"}
+      - {series: 'drover_messages_dropped_total{job="drover", instance="a", reason="expired"}', values: "9x10 0x10"}
+    promql_expr_test:
+      - expr: count by (reason) (ALERTS{alertname="DroverMessagesDropped", alertstate="firing"})
+        eval_time: 13m
+        exp_samples: [{labels: '{reason="unroutable"}', value: 1}]

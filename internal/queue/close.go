@@ -1,5 +1,9 @@
 package queue
 
+import (
+	"github.com/drover-mq/drover/internal/base/traffic"
+)
+
 // endIf applies a Seal.
 func (q *Queue) endIf(c *Command) Result {
 	leaving := q.store.out.len()
@@ -83,6 +87,7 @@ func (q *Queue) close(why cause) {
 }
 
 func (q *Queue) seal() {
+	q.noteLeft(q.end.exitReason(), traffic.Dropped, q.messageCount())
 	q.sessions.seal(&q.env)
 	q.store.seal()
 	q.inbox = Inbox{}

@@ -191,7 +191,10 @@ func (q *Queue) claim(s *Session, c *Command) Result {
 	return r
 }
 
-func (q *Queue) purge() { q.store.purge(&q.env, q.sessions.deliveries) }
+func (q *Queue) purge() {
+	q.notePurge()
+	q.store.purge(&q.env, q.sessions.deliveries)
+}
 
 // removable counts what a purge or a seal would drop.
 func (q *Queue) removable() int {

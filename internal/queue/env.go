@@ -2,14 +2,14 @@ package queue
 
 import (
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/traffic"
 	"github.com/drover-mq/drover/internal/raft/cold"
 )
 
 // env is what every part reads, and only the Queue changes: the settings, the time, the cluster version and the hooks.
 type env struct {
-	// Touched, if set, is told of each session that Apply changes, perhaps
-	// many times. It must not call the Queue.
-	Touched func(gateway ident.Node)
+	// Watcher may be nil. Many queues can share one.
+	Watcher *Watcher
 	// Revoked, if set, is told when Apply takes messages back from a gateway that has
 	// not asked for it. It must not call the Queue.
 	Revoked func()
@@ -28,6 +28,14 @@ type env struct {
 	isFourth bool
 	// isFifth says the same of version.Fifth and fifthFormat. It implies isFourth.
 	isFifth bool
+}
+
+// A Watcher is told what Apply does. Either function may be nil, and must not call the Queue.
+type Watcher struct {
+	// Touched is told of each session that changes, perhaps many times.
+	Touched func(gateway ident.Node)
+	// Left is told of the messages that are removed without an ack.
+	Left func(why traffic.Reason, fate traffic.Fate, messages int)
 }
 
 // Settings returns the settings in force, and whether there have been any.
@@ -63,7 +71,7 @@ func (e *env) DeadAtHand() int {
 }
 
 func (e *env) touch(s *Session) {
-	if e.Touched != nil {
-		e.Touched(s.Gateway)
+	if e.Watcher != nil && e.Watcher.Touched != nil {
+		e.Watcher.Touched(s.Gateway)
 	}
 }

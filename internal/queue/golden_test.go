@@ -83,7 +83,7 @@ func playStream(t *testing.T, seed uint64, out io.Writer) {
 	s.order = pick(r, Order{}, Order{}, Order{}, Order{MaxPriority: 3, DefaultPriority: 1}, Order{MaxPriority: 3}, Order{Delays: true})
 	s.active = pick(r, version.Second, version.Third, version.Fourth, version.Fourth, version.Fifth, version.Fifth)
 	upgradesOneIn, spilled := pick(r, 40, 150, 1000), s.Spilled
-	s.Touched = func(g ident.Node) { s.tell("touched", g) }
+	s.Watcher = &Watcher{Touched: func(g ident.Node) { s.tell("touched", g) }}
 	s.Revoked = func() { s.tell("revoked") }
 	s.Spilled = func(page *cold.Spill) {
 		s.tell("spilled", page.Address, page.Hurried, sha256.Sum256(page.Head))
@@ -128,7 +128,7 @@ func (s *stream) enter(ops ...Op) {
 		if err != nil {
 			s.t.Fatalf("entry %d: %v", len(s.log), err)
 		}
-		restored.Touched, restored.Revoked, restored.Spilled = s.Touched, s.Revoked, s.Spilled
+		restored.Watcher, restored.Revoked, restored.Spilled = s.Watcher, s.Revoked, s.Spilled
 		s.Queue = *restored
 	}
 }

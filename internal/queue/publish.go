@@ -1,6 +1,10 @@
 package queue
 
-import "math"
+import (
+	"math"
+
+	"github.com/drover-mq/drover/internal/base/traffic"
+)
 
 // publish stores the message of a command, unless the queue is ending, has had it already, or is full.
 func (q *Queue) publish(c *Command, at *origin) Code {
@@ -10,6 +14,7 @@ func (q *Queue) publish(c *Command, at *origin) Code {
 	}
 	if !isInGap && q.end.turnsAway(c, &q.store.out) {
 		if isResult {
+			q.noteLeft(q.end.exitReason(), traffic.Dropped, 1)
 			return OK // The queue is as good as deleted.
 		}
 		return Abandoned
@@ -20,6 +25,7 @@ func (q *Queue) publish(c *Command, at *origin) Code {
 	isKnown := at.hasID && q.seen.remembers(e, &at.id)
 	if isKnown && c.isFromPublisher() && !isInGap {
 		q.seen.repeats++
+		q.noteLeft(traffic.Duplicate, traffic.Dropped, 1)
 		return OK
 	}
 	before := q.store.ready.published
@@ -38,6 +44,9 @@ func (q *Queue) add(c *Command, at *origin) Code {
 	isFull := !q.store.InGap() && c.Options&(IsResult|WasOverLimit) == 0 && q.isFullFor(c)
 	isFull = ready.followRun(c, isFull, q.store.InGap())
 	if isFull && (c.RefuseIfFull || s.Overflow == RejectPublish && !c.WasDelayed && !ready.neverFits(e, c)) {
+		if c.Verb == Publish { // A dead letter stays with its source, which tries again.
+			q.noteLeft(traffic.QueueFull, traffic.Refused, 1)
+		}
 		return Full
 	}
 
@@ -149,6 +158,7 @@ func (q *Queue) vet(c *Command) Code {
 	e, s := &q.env, &q.settings
 	if q.seen.remembersVetted(e, c.Data) && !q.store.InGap() {
 		q.seen.repeats++
+		q.noteLeft(traffic.Duplicate, traffic.Dropped, 1)
 		return Repeat
 	}
 	x := expectation{c.Stamp.Commit, amount{int64(max(c.Messages, 1)), int64(min(c.N, math.MaxUint32))}, q.nowMillis}
@@ -165,6 +175,7 @@ func (q *Queue) vet(c *Command) Code {
 	case q.end.turnsAway(c, &q.store.out):
 		return Abandoned
 	case isFull && !q.end.waivesLimitFor(e, &q.sessions, c):
+		q.noteLeft(traffic.QueueFull, traffic.Refused, int(max(c.Messages, 1)))
 		return Full
 	}
 	q.inbox.expect(x)

@@ -3,6 +3,7 @@ package queue
 import (
 	"iter"
 
+	"github.com/drover-mq/drover/internal/base/traffic"
 	"github.com/drover-mq/drover/internal/raft/cold"
 )
 
@@ -70,6 +71,9 @@ func (s *Store) finish(e *env, m *Message) {
 func (s *Store) dropHead(e *env, why Reason, kill killer) bool {
 	isDropped, lostBytes := s.ready.dropHead(e, why, s.losses.holes(), kill)
 	s.bytes -= lostBytes
+	if lostBytes > 0 {
+		e.noteLeft(traffic.Damaged, traffic.Dropped, 1)
+	}
 	return isDropped
 }
 

@@ -18,8 +18,7 @@ const methodsMax = 120
 
 // largeTypes have yet to be split. Their counts may only fall, and none may join them.
 var largeTypes = map[string]int{
-	"raft/wal.Log":            142,
-	"server/admin/rabbit.API": 126,
+	"raft/wal.Log": 142,
 }
 
 // inspectProduct visits each file under internal/, with its package's path there.

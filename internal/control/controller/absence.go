@@ -32,6 +32,19 @@ func (r *roster) isDueForRepair(n *node) bool {
 	return now-n.downSince >= after || known && now-markedAt >= after && now-n.downSince >= stragglerWait
 }
 
+// secondsUntilRepair forecasts what checkHealth will decide. It is nil unless only time stands between the node and its repair.
+func (r *roster) secondsUntilRepair(n *node) *int {
+	if !n.Down || n.Unwanted() || n.Maintenance || r.repairHeld() {
+		return nil
+	}
+	due := n.downSince + r.c.opts.RepairAfter
+	if markedAt, known := r.markedDownAt[n.ID]; known {
+		due = min(due, max(markedAt+r.c.opts.RepairAfter, n.downSince+stragglerWait))
+	}
+	left := max(due, r.repairResumes, n.disputedUntil) - r.loop.Now()
+	return new(int(max(left+time.Second-1, 0) / time.Second))
+}
+
 // noteAbsences marks the nodes that lose their seat among the metadata's voters, or the copies that they were fetching, and reports whether that has changed.
 // Nothing that holds back the repair of queues keeps a seat: see journal/metadata-seats.md. Only a dispute does,
 // since a second history must not make good the voters that it loses.

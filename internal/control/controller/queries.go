@@ -4,9 +4,9 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/text"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/reconcile"
 )
@@ -107,7 +107,7 @@ func (v *view) members() []ident.Node {
 func hasName(name meta.Name, q *meta.QueueQuery) bool {
 	_, isListed := slices.BinarySearch(q.VHosts, name.VHost)
 	return (len(q.VHosts) == 0 || isListed) && (q.VHost == "" || name.VHost == q.VHost) && (q.Name == "" || name.Name == q.Name) &&
-		(q.Search == "" || strings.Contains(name.Name, q.Search))
+		text.ContainsFold(name.Name, q.Search)
 }
 
 func (s *scene) isSettled(v *view) bool {

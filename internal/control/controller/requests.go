@@ -36,6 +36,7 @@ type answerer struct {
 	matcher   *matcher
 	inspector *inspector
 	census    *census
+	chronicle *chronicle
 	lookups   lookups
 
 	stopLeases *stopLeases
@@ -147,6 +148,9 @@ func (a *answerer) read(q asked) {
 		a.lookups.add(func() { a.answer(q, request.Retained.Answer(a.state)) })
 	case protocol.Deleted:
 		a.answer(q, a.state.DeletedSpans(request.Groups))
+	case protocol.Drains:
+		records := a.chronicle.all()
+		a.answerOffLoop(q, func() any { return records })
 	case protocol.Audit:
 		entries := a.state.Audit.All()
 		a.answerOffLoop(q, func() any { return entries })
@@ -173,7 +177,7 @@ func (a *answerer) do(q asked) {
 	}
 	switch cmd.(type) {
 	case meta.Join, meta.SetHealth, meta.Place, meta.Settle, meta.FinishDrain, meta.Rewind, meta.Presume, meta.BeginEra, meta.Overtake, meta.Retain, meta.ApplyPolicies, meta.AdvanceHold, meta.Raise, meta.SetStopLease,
-		meta.GroupQueues, meta.UngroupQueues, meta.FreeNames:
+		meta.GroupQueues, meta.UngroupQueues, meta.FreeNames, meta.NoteDrain:
 		a.refuse(q, meta.Errorf(meta.Refused, "only the controller may propose %T", cmd))
 		return
 	}

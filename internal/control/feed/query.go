@@ -126,8 +126,13 @@ func (c *Client) completeDefinitions(d *meta.Definitions, whole bool, done func(
 }
 
 // Audit lists the latest operators' commands, oldest first.
-func (c *Client) Audit(done func([]meta.AuditEntry, error)) {
-	ask(c, protocol.Request{Op: protocol.Audit}, callTimeout, func(list *[]meta.AuditEntry, err error) {
+func (c *Client) Audit(done func([]meta.AuditEntry, error)) { askForList(c, protocol.Audit, done) }
+
+// Drains lists the records of the latest drains and repairs, oldest first.
+func (c *Client) Drains(done func([]meta.DrainRecord, error)) { askForList(c, protocol.Drains, done) }
+
+func askForList[T any](c *Client, op protocol.Op, done func([]T, error)) {
+	ask(c, protocol.Request{Op: op}, callTimeout, func(list *[]T, err error) {
 		if err != nil {
 			done(nil, err)
 			return

@@ -33,6 +33,7 @@ type snapshotHead struct {
 	// AccessRows has all that belongs to users, in place of Catalog's lists. It needs version.Sixth.
 	AccessRows rows.Batch     `cbor:",omitempty"`
 	Devices    *storedDevices `cbor:",omitempty"`
+	Drains     []DrainRecord  `cbor:",omitempty"` // needs version.Sixth
 }
 
 // storedCounters adds those that other parts own. It is encoded as one flat map.
@@ -58,7 +59,7 @@ func (s *State) Freeze() *Frozen {
 	head := snapshotHead{
 		storedCounters{s.counters, s.VHosts.Routes, s.Nodes.BalanceAsked}, slices.Clone(s.Nodes.nodes), access.Version, Definitions{}, nil, maps.Clone(s.askers),
 		slices.Clone(s.Audit.audit), slices.Clone(s.Audit.logins), maps.Clone(s.Registry.registrations), access.Revoked, s.stagedPolicies(), s.Queues.groupRecords(),
-		access.Closing, "", nil,
+		access.Closing, "", nil, s.Drains.records,
 	}
 	head.Counters.Groups.Issued = slices.Clone(s.Groups.Issued)
 	head.Counters.LastEras, head.Counters.VHostIDs = maps.Clone(s.LastEras), maps.Clone(s.VHostIDs)
@@ -128,7 +129,7 @@ func (l loader) restoreHead(head *snapshotHead) bool {
 	s := l.state
 	d := &head.Catalog
 	s.counters, s.Nodes.nodes, s.Audit.audit, s.Audit.logins = head.Counters.counters, head.Nodes, head.Audit, head.Logins
-	s.VHosts.Routes, s.Nodes.BalanceAsked = head.Counters.Routes, head.Counters.BalanceAsked
+	s.VHosts.Routes, s.Nodes.BalanceAsked, s.Drains.records = head.Counters.Routes, head.Counters.BalanceAsked, head.Drains
 	if !s.rights.restore(head) {
 		return false
 	}

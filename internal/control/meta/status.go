@@ -2,6 +2,7 @@ package meta
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp/policy"
@@ -114,6 +115,8 @@ type NodeStatus struct {
 	Maintenance      bool    `json:"maintenance,omitempty"`
 	Full             bool    `json:"full,omitempty"`
 	ConfirmP99Millis float64 `json:"confirm_p99_ms"`
+	// RepairInSeconds is set for a node that is down, and says when its copies will begin to be replaced. It is left out while something holds that back.
+	RepairInSeconds *int `json:"repair_in_seconds,omitempty"`
 	// Sick says that its disk is failing or slow, so that it leads no queue that another node can.
 	Sick bool `json:"disk_sick,omitempty"`
 	// LinksSlow says the same of its network link.
@@ -131,12 +134,28 @@ func (s *NodeStatus) AddCell(cell NodeStatus) {
 	s.Desired, s.Leaving = s.Desired+cell.Desired, s.Leaving+cell.Leaving
 	s.Live, s.Unreported, s.Full, s.Sick = s.Live && cell.Live, s.Unreported || cell.Unreported, s.Full || cell.Full, s.Sick || cell.Sick
 	s.ConfirmP99Millis = max(s.ConfirmP99Millis, cell.ConfirmP99Millis)
+	s.RepairInSeconds = cmp.Or(s.RepairInSeconds, cell.RepairInSeconds)
 	s.LinksSlow, s.SickPart = s.LinksSlow || cell.LinksSlow, cmp.Or(s.SickPart, cell.SickPart)
 	s.Failing, s.Faults, s.DamagedCopies = s.Failing || cell.Failing, s.Faults+cell.Faults, s.DamagedCopies+cell.DamagedCopies
 	s.SetAside, s.SetAsideTotal = slices.Concat(s.SetAside, cell.SetAside), s.SetAsideTotal+cell.SetAsideTotal
 	if cell.ScrubbedAt.Before(s.ScrubbedAt) {
 		s.ScrubbedAt = cell.ScrubbedAt
 	}
+}
+
+// RepairOf says what will become of the copies of a node that is down.
+func (s *Status) RepairOf(n NodeStatus) string {
+	switch {
+	case n.RepairInSeconds != nil:
+		return fmt.Sprintf("its copies will be replaced in %d s, unless it comes back; `drover drain %s` starts that now", *n.RepairInSeconds, n.Name)
+	case n.Lost || n.State != Active.String():
+		return "its copies are being replaced, as far as other nodes can take them"
+	case n.Maintenance:
+		return "its copies are not replaced while it is in maintenance"
+	case s.RepairHeld != "":
+		return "repair is holding back: " + s.RepairHeld
+	}
+	return "its copies will be replaced after --repair-after"
 }
 
 // Keeper is a node that keeps set-aside files. A former node may share its name with another.
@@ -178,7 +197,9 @@ type VersionStatus struct {
 
 // MoveStatus counts the groups whose copies are not yet where they are wanted.
 type MoveStatus struct {
-	Pending   int   `json:"pending"`
+	Pending int `json:"pending"`
+	// Unchecked are those of Pending that have no new placement. They only wait for their leaders to find all copies in order.
+	Unchecked int   `json:"unchecked"`
 	Running   int   `json:"running"`
 	BytesLeft int64 `json:"bytes_left"`
 	// Total counts the moves since the cluster last converged, finished ones included.
@@ -213,7 +234,7 @@ const MetadataName = "(metadata)"
 
 // QueueQuery selects queues. The zero value selects all.
 type QueueQuery struct {
-	// VHost and Name match exactly, and Search matches part of a name.
+	// VHost and Name match exactly, and Search matches part of a name, in any case.
 	VHost, Name, Search string
 	// Node selects the queues that are wanted on, or have a copy on, that node.
 	Node string

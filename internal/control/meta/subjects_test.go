@@ -16,7 +16,7 @@ func TestEveryCommandIsFencedOrNamesItsObjectByID(t *testing.T) {
 		"DetachDevice": "Owner", "ClaimWill": "Owner", "AdoptDevices": "Of",
 	}
 	onlyAdd := strings.Fields("Readmit Note NoteLogins Finalize Forestall")
-	withoutClient := strings.Fields("Join SetHealth Place Settle FinishDrain Rewind BeginEra Presume Overtake ApplyPolicies Raise Retain FreeNames SetStopLease AdvanceHold GroupQueues UngroupQueues SetUnattended")
+	withoutClient := strings.Fields("Join SetHealth Place Settle FinishDrain Rewind BeginEra Presume Overtake ApplyPolicies Raise Retain FreeNames SetStopLease AdvanceHold GroupQueues UngroupQueues SetUnattended NoteDrain")
 	examples := map[string]Command{
 		"Import":      Import{Definitions: Definitions{Policies: []Policy{{}}}},
 		"PutRetained": PutRetained{Messages: []amqp.Message{nil}},

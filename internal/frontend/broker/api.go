@@ -114,6 +114,8 @@ type Delivery struct {
 	latest, bcc any
 	// isCounted says that x-delivery-count has been added to Message, and isRetry that x-acquired-count has too.
 	isCounted, isRetry bool
+	// StaysBecause is set by a MoveBack that leaves the letter. It speaks of several, since those behind it stay too.
+	StaysBecause string
 }
 
 // Lease says until when a delivery may be written unflagged.

@@ -10,6 +10,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/invariant"
+	"github.com/drover-mq/drover/internal/base/traffic"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/quota"
 	"github.com/drover-mq/drover/internal/frontend/uplink"
@@ -54,6 +55,7 @@ type Conn struct {
 	nextExcuse *excuse
 	waits      waits
 	closed     closing
+	account    traffic.Account
 }
 
 // Connect opens a connection for a user whose password the caller has checked
@@ -98,6 +100,7 @@ func (b *Broker) newConn(user, vhost string) *Conn {
 		b:        b, user: user, vhost: vhost, exclusive: make(map[string]ident.Group), sweepAbove: sweepMin,
 		owner: meta.Owner{Node: b.opts.Node, Boot: b.opts.Boot, Connection: b.lastConn},
 	}
+	c.account.Open(b.opts.Traffic, vhost, user)
 	c.checks = b.node.NewBrake(vhost, c.resumeChannels)
 	return c
 }

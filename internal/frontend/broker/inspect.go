@@ -5,6 +5,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/traffic"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/publisher"
 )
@@ -24,6 +25,7 @@ type QueueDescription struct {
 
 // DescribeQueue is DeclareQueue with a fuller answer. So even a passive one needs some permission for the queue.
 func (ch *Channel) DescribeQueue(d QueueDeclare, done func(_ QueueDescription, created bool, _ *amqp.Error)) {
+	ch.counts.Add(traffic.QueueDeclares, 1)
 	var created bool
 	operate(ch, func(q QueueDescription, err *amqp.Error) { done(q, created, err) }, func(done answer[QueueDescription]) {
 		if err := ch.conn.mayDescribe(d.Name); d.Passive && err != nil {

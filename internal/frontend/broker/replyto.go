@@ -110,7 +110,9 @@ func (box *replyBox) deliver(m amqp.Message, costBytes int64) publisher.Fate {
 	}
 	tag := box.ch.ledger.skip()
 	box.unread = append(box.unread, unreadReply{tag, costBytes})
-	box.ch.sink.Deliver(Delivery{Tag: tag, ConsumerTag: box.tag, Message: form.WithoutTrail(m)})
+	out := Delivery{Tag: tag, ConsumerTag: box.tag, Message: form.WithoutTrail(m)}
+	box.ch.counts.delivered(&out)
+	box.ch.sink.Deliver(out)
 	return publisher.Saved
 }
 

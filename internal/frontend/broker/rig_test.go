@@ -155,6 +155,7 @@ type group struct {
 func (g *group) GroupID() ident.Group  { return g.record.Group }
 func (g *group) Config() member.Config { return member.Config{} }
 func (g *group) Term() uint64          { return max(g.term, 1) }
+func (g *group) AppliedTerm() uint64   { return g.Term() }
 func (g *group) Leading() bool         { return true }
 func (g *group) Leader() ident.Node    { return g.node.mesh.Self() }
 func (g *group) Poke()                 {}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/traffic"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
@@ -13,6 +14,8 @@ type (
 
 	brokerConn interface {
 		Admit(done func(*amqp.Error))
+		Introduce(name, givenName string)
+		Traffic() (traffic.Figures, *traffic.Client)
 		NotifyBlocked(func(reason string))
 		KeepWaiting() (done func())
 		Renew(*auth.Token) *amqp.Error
@@ -31,6 +34,7 @@ type (
 		Settle(tag uint64, multiple bool, o broker.Outcome)
 		Passed(tag uint64)
 		Describe() broker.ChannelState
+		Traffic() traffic.Figures
 
 		Admit(done func(*amqp.Error))
 		Barrier(done func(*amqp.Error))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/amqp1"
+	"github.com/drover-mq/drover/internal/base/traffic"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
@@ -29,6 +30,8 @@ type Connection struct {
 	// Blocked is why its publishes are held back, if it has been told so.
 	Blocked  string
 	Channels int
+	// Traffic is nil before its first message.
+	Traffic *traffic.Figures `cbor:",omitempty"`
 	// Details are there only if the Query asks for them.
 	Details []Channel
 	// Cut marks the connection at which the Details passed the Query's bound. It lacks its own,
@@ -119,6 +122,10 @@ func (c *conn) describe(q Query) Connection {
 	}
 	if reason := c.blockedReason(); reason != nil && c.toldBlocked {
 		info.Blocked = *reason
+	}
+	if c.broker != nil {
+		figures, _ := c.broker.Traffic()
+		info.Traffic = figures.IfUsed()
 	}
 	if !q.Details {
 		return info

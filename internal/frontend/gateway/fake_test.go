@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/traffic"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
@@ -41,6 +42,10 @@ func (b *fakeBroker) connect(_ login, vhost string, revoked func(*amqp.Error)) (
 }
 
 func (b *fakeBroker) Admit(done doneFunc) { done(nil) }
+
+func (*fakeBroker) Introduce(string, string)                    {}
+func (*fakeBroker) Traffic() (traffic.Figures, *traffic.Client) { return traffic.Figures{}, nil }
+func (*fakeChannel) Traffic() traffic.Figures                   { return traffic.Figures{} }
 
 func (b *fakeBroker) NotifyBlocked(f func(string)) { b.blocks = append(b.blocks, f) }
 

@@ -58,6 +58,8 @@ type Source interface {
 	// StepSoon and StepBy ask for a call of Forwarder.Step, and do not make it.
 	StepSoon()
 	StepBy(at time.Duration)
+	// Unrouted counts letters that were freed without a target. Unless isComplete, there may be more that nobody will count.
+	Unrouted(count int, isComplete bool)
 }
 
 // Target is a queue that a letter is routed to.
@@ -155,6 +157,8 @@ type Forwarder struct {
 	pages  pages
 	loader loader
 	review review
+	// targetless has the letters without a target that the queue has yet to free.
+	targetless positions
 }
 
 // basis is what a forwarder depends on. A salvage changes the letters' positions, a rewind their flags, and settings their address.
@@ -188,6 +192,7 @@ func (f *Forwarder) Step(now time.Duration) bool {
 		return false
 	}
 	f.now, f.hasParcels = now, false
+	f.countUnrouted(false)
 	f.pages.noteEnd()
 	for _, c := range f.plan.cursors {
 		f.ship(c)
@@ -245,6 +250,7 @@ func (f *Forwarder) propose() {
 
 // Close gives back the memory and the charges of the letters that have been read.
 func (f *Forwarder) Close() {
+	f.countUnrouted(true)
 	f.loader.batch = nil
 	f.source.Release()
 	for _, c := range f.plan.cursors {

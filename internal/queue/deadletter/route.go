@@ -180,6 +180,9 @@ func (f *Forwarder) route(l *letter, s standing, targets []Target, routes *Route
 	}
 	isKept := isOpen && (isPinned || routes.KeepsAll || routes.KeepsUnroutable && len(targets)+s.takers == 0 && l.Address == nil)
 	p.kept.put(position, isKept)
+	if isOpen && !isKept && len(targets)+s.takers+len(s.packedBy) == 0 {
+		f.noteUnrouted(position)
+	}
 	if isNew || gained+lost > 0 || isKept != wasKept {
 		p.routed++
 	}

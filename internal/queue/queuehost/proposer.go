@@ -156,6 +156,7 @@ func (pr *proposer) proposeFirst(n, size int) bool {
 		pr.inFlight, pr.inFlightBytes = pr.inFlight-1, pr.inFlightBytes-len(entry)
 		return false
 	}
+	l.authorship.noteProposal(l.term)
 	pr.ops, pr.lastProposal = l.host.spareOps.put(slices.Delete(pr.ops, 0, n)), l.now()
 	pr.waitingBytes -= size
 	return true

@@ -230,6 +230,7 @@ func (n *node) CheckSeal(_ ident.Group, _ uint64, done func(bool)) {
 func (n *node) GroupID() ident.Group  { return group }
 func (n *node) Config() member.Config { return member.Initial(n.w.members()) }
 func (n *node) Term() uint64          { return n.term }
+func (n *node) AppliedTerm() uint64   { return n.term }
 func (n *node) Leading() bool         { return n.believes == n.mesh.Self() }
 func (n *node) Leader() ident.Node    { return n.believes }
 func (n *node) Poke()                 {}

@@ -77,7 +77,7 @@ func TestWhoMayDoWhat(t *testing.T) {
 	c := admintest.New(t, 3, 2, 1)
 	for least, requests := range map[string][]string{
 		"": {"GET /healthz", "GET /readyz", "GET /metrics", "GET /", "GET /console/main.js"},
-		watcher: {"GET /v1/status", "GET /v1/queues", "GET /v1/replicas", "GET /v1/audit",
+		watcher: {"GET /v1/status", "GET /v1/queues", "GET /v1/replicas", "GET /v1/audit", "GET /v1/drops", "GET /v1/top", "GET /v1/drains",
 			"GET /v1/explain?queue=q0000", "GET /v1/openapi.yaml", "POST /v1/drain/preview", "POST /v1/safe-to-stop",
 			"GET /api/overview", "GET /api/queues", "GET /api/queues/%2F/q0000", "GET /api/exchanges", "GET /api/bindings",
 			"GET /api/vhosts", "GET /api/nodes", "GET /api/connections", "GET /api/policies"},

@@ -100,6 +100,8 @@ type Queues struct {
 type Queue struct {
 	meta.QueueStatus
 	*Counts // left out if the queue is Uncounted
+	// Down names those of its nodes that are down.
+	Down []string `json:"down,omitempty"`
 }
 
 // Counts are what a queue's leader last reported.
@@ -113,12 +115,28 @@ type Counts struct {
 	GrowthRate float64 `json:"growth_rate"`
 }
 
-func newQueue(q meta.QueueStatus) Queue {
+// newQueue takes the result of downNodes.
+func newQueue(q meta.QueueStatus, down []string) Queue {
 	q.Desired, q.Voters, q.Learners = web.List(q.Desired), web.List(q.Voters), web.List(q.Learners)
-	if q.Uncounted {
-		return Queue{QueueStatus: q}
+	doc := Queue{QueueStatus: q}
+	for _, name := range down {
+		if slices.Contains(q.Desired, name) || slices.Contains(q.Voters, name) || slices.Contains(q.Learners, name) {
+			doc.Down = append(doc.Down, name)
+		}
 	}
-	return Queue{q, &Counts{q.Stats.Ready, q.Stats.Unacked, q.Stats.Consumers, rabbit.OldestSeconds(q), meta.RankOf(q).Sum().Growth()}}
+	if !q.Uncounted {
+		doc.Counts = &Counts{q.Stats.Ready, q.Stats.Unacked, q.Stats.Consumers, rabbit.OldestSeconds(q), meta.RankOf(q).Sum().Growth()}
+	}
+	return doc
+}
+
+func downNodes(cluster *meta.Cluster) (names []string) {
+	for _, n := range cluster.Nodes {
+		if n.Down && n.IsFirst() && !n.Hidden() {
+			names = append(names, n.Name)
+		}
+	}
+	return names
 }
 
 // Explained is the document of GET /v1/explain.
@@ -130,6 +148,8 @@ type Explained struct {
 	// Remedy says what an operator can do, if the queue is blocked.
 	Remedy string           `json:"remedy,omitempty"`
 	Recent []ExplainedEvent `json:"recent"`
+	// Drops is left out if the nodes could not be asked.
+	Drops *Drops `json:"drops,omitempty"`
 }
 
 // ExplainedCopy is what one copy says about itself. Its numbers mean nothing
@@ -141,6 +161,7 @@ type ExplainedCopy struct {
 	Role      string `json:"role"`
 	Desired   bool   `json:"desired"`
 	Answered  bool   `json:"answered"`
+	IsDown    bool   `json:"down,omitempty"`
 	Term      uint64 `json:"term"`
 	LastIndex uint64 `json:"last_index"`
 	Lag       uint64 `json:"lag"`

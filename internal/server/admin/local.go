@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/traffic"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/registrar"
 	"github.com/drover-mq/drover/internal/control/steward"
@@ -33,6 +34,8 @@ type Local interface {
 	AskForBackup(context.Context, ident.Node, queuehost.BackupQuestion) (queuehost.BackupAnswer, error)
 	// Measure returns the node's own metrics. Their number must not grow with queues.
 	Measure(ctx context.Context) ([]Measurement, error)
+	// Totals returns the counts of each of its cells.
+	Totals(context.Context) ([]traffic.Totals, error)
 }
 
 // Consent is an operator's acceptance of loss. The zero value is none.

@@ -103,6 +103,7 @@ func (s *server) measure() (r reading) {
 	for _, m := range own {
 		r.add(m.Name, m.Help, m.Value, nil)
 	}
+	r.addTraffic(ctx, s.local)
 	r.addLatency(s.latency)
 	for _, limit := range health.Limits() {
 		r.add("refusals_total", "Requests of this node's clients that a limit has refused.",

@@ -64,6 +64,40 @@ paths:
       responses:
         "200": {description: The explanation., content: {application/json: {schema: {$ref: "#/components/schemas/Explained"}}}}
         default: {$ref: "#/components/responses/Refusal"}
+  /v1/drops:
+    get:
+      operationId: drops
+      summary: The messages that left a queue or an exchange without an acknowledgement, the latest first
+      description: It is open to the tag `management`, for its own vhosts. Such a user learns of no other user.
+      parameters:
+        - {name: vhost, in: query, schema: {type: string}}
+        - {name: name, in: query, description: The whole name of a queue or an exchange., schema: {type: string}}
+        - {name: search, in: query, description: "Part of it, in any case.", schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, default: 100, maximum: 1000}}
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/Drops"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/top:
+    get:
+      operationId: top
+      summary: The busiest connections, channels, users, exchanges or vhosts
+      description: It is open to the tag `management`, for its own vhosts. Such a user learns of no other user.
+      parameters:
+        - {name: of, in: query, schema: {type: string, default: connections, enum: [connections, channels, users, exchanges, vhosts]}}
+        - {name: by, in: query, schema: {type: string, default: all, enum: [all, publishes, deliveries, bytes, gets, requeues, rejects, unroutable, declares, opens]}}
+        - {name: vhost, in: query, schema: {type: string}}
+        - {name: user, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, default: 10, maximum: 1000}}
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/Top"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
+  /v1/drains:
+    get:
+      operationId: drains
+      summary: The records of the last 32 drains and repairs, the latest first
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/Drains"}}}}
+        default: {$ref: "#/components/responses/Refusal"}
   /v1/audit:
     get:
       operationId: audit
@@ -330,6 +364,7 @@ components:
         total: {type: integer, description: The most that would be tried.}
         waiting: {type: integer, description: "The ready messages that could not be tried, since they wait for a retry or for an earlier message of their key."}
         back_already: {type: boolean, description: "The move stopped at a message that is in the queue in which it last died. Only that death can be undone."}
+        left_because: {type: string, description: The first few reasons.}
         untouched: {type: integer, description: "The ready messages from the first that is no dead letter, if the move stopped there."}
         left: {type: integer, description: "Those whose queues are unknown, gone, full or not the user's to write to, or no longer dead-letter to the exchange that the messages came through, and all later ones for the same queues. They keep their places, and are flagged as redelivered."}
     Names: {type: array, items: {type: string}}
@@ -542,6 +577,7 @@ components:
         address: {type: string}
         clients: {type: integer}
         cells: {type: integer, description: "The event loops that the node runs. Its figures are for all of them together."}
+        repair_in_seconds: {type: integer, description: "For a node that is down, when its copies begin to be replaced. It is left out while something holds that back."}
         claimed_rack: {type: string, description: "The --rack that it was started with, if that is not its rack."}
         claimed_zone: {type: string, description: "The --zone that it was started with, if that is not its zone."}
         desired: {type: integer, description: Copies wanted here.}
@@ -585,6 +621,7 @@ components:
       type: object
       properties:
         pending: {type: integer}
+        unchecked: {type: integer, description: "Those of pending that have no new placement, and only wait for their leaders to find all copies in order."}
         running: {type: integer}
         bytes_left: {type: integer}
         total: {type: integer, description: "Since the cluster last converged, finished moves included."}
@@ -640,6 +677,7 @@ components:
         bytes: {type: integer}
         publish_rate: {type: number}
         deliver_rate: {type: number}
+        down: {$ref: "#/components/schemas/Names", description: Those of its nodes that are down.}
         growth_rate: {type: number, description: "Messages that come each second, less those that consumers take. It is left out if the queue is uncounted."}
         messages_ready: {type: integer}
         messages_unacknowledged: {type: integer}
@@ -666,6 +704,7 @@ components:
         next: {type: string, description: "The next step, or why it waits."}
         remedy: {type: string, description: "What an operator can do, if it is blocked."}
         recent: {type: array, items: {$ref: "#/components/schemas/ExplainedEvent"}}
+        drops: {$ref: "#/components/schemas/Drops"}
     ExplainedCopy:
       type: object
       properties:
@@ -675,6 +714,7 @@ components:
         role: {type: string, enum: [leader, follower, learner, none]}
         desired: {type: boolean}
         answered: {type: boolean, description: The numbers mean nothing without it.}
+        down: {type: boolean}
         term: {type: integer}
         last_index: {type: integer}
         lag: {type: integer, description: In log entries.}
@@ -684,6 +724,88 @@ components:
       properties:
         time: {type: string, format: date-time}
         text: {type: string}
+    Drops:
+      type: object
+      properties:
+        drops: {type: array, items: {$ref: "#/components/schemas/Drop"}}
+        complete_since: {type: string, format: date-time, description: "When a node last started, left or forgot some counts. What happened before may be counted only in part."}
+        left_out: {$ref: "#/components/schemas/Names", description: "The nodes whose counts are missing: they are down, did not answer, or run an older release."}
+        has_more: {type: boolean, description: The limit has cut the list.}
+    Drop:
+      type: object
+      properties:
+        vhost: {type: string}
+        kind: {type: string, enum: [queue, exchange]}
+        name: {type: string}
+        reason: {type: string, description: See docs/runbooks/missing-messages.md.}
+        explanation: {type: string}
+        dropped: {type: integer, description: Messages that are gone.}
+        dead_lettered: {type: integer, description: Messages that were kept for a dead-letter exchange or the quarantine.}
+        refused: {type: integer, description: "Publishes that were returned, nacked or failed."}
+        first: {type: string, format: date-time}
+        last: {type: string, format: date-time}
+        client: {$ref: "#/components/schemas/Client", description: "The last that published, rejected, purged or deleted."}
+        routing_key: {type: string, description: That of the last publish.}
+    Client:
+      type: object
+      properties:
+        user: {type: string, description: "It is empty for an administrator's HTTP request, and for Drover's own work."}
+        connection: {type: string, description: Its name under /api/connections. It is left out for the HTTP API.}
+        user_provided_name: {type: string, description: "Its connection_name, container ID or client ID."}
+    Top:
+      type: object
+      properties:
+        of: {type: string}
+        by: {type: string}
+        rows: {type: array, items: {$ref: "#/components/schemas/TopRow"}}
+        complete_since: {type: string, format: date-time, description: "When a node last started, left or forgot some counts. What happened before may be counted only in part."}
+        left_out: {$ref: "#/components/schemas/Names", description: "The nodes whose counts are missing: they are down, did not answer, or run an older release."}
+        has_more: {type: boolean, description: The limit has cut the list.}
+    TopRow:
+      type: object
+      properties:
+        vhost: {type: string}
+        name: {type: string}
+        channel: {type: integer}
+        node: {type: string}
+        protocol: {type: string, description: It is left out for AMQP 0-9-1.}
+        client: {$ref: "#/components/schemas/Client", description: "That connection, or a recent one of that user or to that exchange."}
+        rates: {type: object, additionalProperties: {type: number}, description: "A second, over the last 5 to 10 s. docs/internals/counters.md lists the keys."}
+        totals: {type: object, additionalProperties: {type: integer}}
+    Drains:
+      type: object
+      properties:
+        drains: {type: array, items: {$ref: "#/components/schemas/DrainRecord"}}
+    DrainRecord:
+      type: object
+      properties:
+        id: {type: integer}
+        kind: {type: string, enum: [drain, repair]}
+        state: {type: string, enum: [running, done, cancelled]}
+        nodes: {$ref: "#/components/schemas/Names"}
+        began_unix_ms: {type: integer}
+        ms: {type: integer, description: "How long it took, or has so far."}
+        partial: {type: boolean, description: It was under way when its record began.}
+        final: {type: boolean, description: "It is set 3 s after the end, when the nodes have reported their clients' latency."}
+        copies: {type: integer}
+        copies_left: {type: integer}
+        bytes: {type: integer, description: "What the nodes stored at the start, or -1 if that is not known."}
+        p99_before_ms: {type: number, description: "The median, over the minute before, of the confirm p99 on the worst node. Zero is none."}
+        worst_p99_before_ms: {type: number}
+        worst_p99_ms: {type: number, description: Its peak from the start until the record is final.}
+        waits:
+          type: array
+          items: {type: object, properties: {for: {type: string}, ms: {type: integer}}}
+        samples:
+          type: array
+          items:
+            type: object
+            properties:
+              ms: {type: integer, description: "Since the start. Those before it have only a p99."}
+              copies_left: {type: integer}
+              bytes_left: {type: integer, description: "For all the cluster's moves."}
+              p99_ms: {type: number}
+        step_ms: {type: integer}
     Audit:
       type: object
       properties:

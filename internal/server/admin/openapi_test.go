@@ -61,7 +61,7 @@ func TestOpenAPIListsExactlyTheRoutes(t *testing.T) {
 
 func TestOpenAPIDescribesExactlyTheDocuments(t *testing.T) {
 	d := readDescription(t)
-	for _, doc := range []any{Status{}, Queues{}, Replicas{}, Explained{}, Audit{}, Preview{}, StopVerdict{}, Selection{}, DrainRequest{}, MovesRequest{}, SetAsideRequest{}, Outcome{}, RecoverRequest{}, Recoveries{}, ProceedRequest{}, Proceeding{}, SalvageRequest{}, Salvage{}, rabbit.MoveBackRequest{}, rabbit.MovedBack{}, web.Error{}} {
+	for _, doc := range []any{Status{}, Queues{}, Replicas{}, Explained{}, Audit{}, Drops{}, Top{}, Drains{}, Preview{}, StopVerdict{}, Selection{}, DrainRequest{}, MovesRequest{}, SetAsideRequest{}, Outcome{}, RecoverRequest{}, Recoveries{}, ProceedRequest{}, Proceeding{}, SalvageRequest{}, Salvage{}, rabbit.MoveBackRequest{}, rabbit.MovedBack{}, web.Error{}} {
 		name := reflect.TypeOf(doc).Name()
 		d.check(t, name, &schema{Ref: name}, reflect.TypeOf(doc))
 	}
@@ -75,7 +75,7 @@ func (d description) check(t *testing.T, where string, s *schema, typ reflect.Ty
 		typ = typ.Elem()
 	}
 	want := map[reflect.Kind]string{reflect.Struct: "object", reflect.Slice: "array", reflect.String: "string", reflect.Bool: "boolean",
-		reflect.Int: "integer", reflect.Int64: "integer", reflect.Uint8: "integer", reflect.Uint64: "integer", reflect.Float64: "number"}[typ.Kind()]
+		reflect.Int: "integer", reflect.Int64: "integer", reflect.Uint8: "integer", reflect.Uint16: "integer", reflect.Map: "object", reflect.Uint64: "integer", reflect.Float64: "number"}[typ.Kind()]
 	if typ == reflect.TypeFor[time.Time]() || typ == reflect.TypeFor[[]byte]() {
 		want = "string"
 	}
@@ -84,10 +84,10 @@ func (d description) check(t *testing.T, where string, s *schema, typ reflect.Ty
 		t.Errorf("openapi.yaml should describe %s, of type %s", where, want)
 	case want == "array":
 		d.check(t, where+"[]", s.Items, typ.Elem())
-	case want == "object":
+	case typ.Kind() == reflect.Struct && want == "object":
 		extra := maps.Clone(s.Properties)
 		for _, f := range reflect.VisibleFields(typ) {
-			if key, _, _ := strings.Cut(f.Tag.Get("json"), ","); !f.Anonymous && key != "-" {
+			if key, _, _ := strings.Cut(f.Tag.Get("json"), ","); !f.Anonymous && key != "-" && f.Name != "_" {
 				d.check(t, where+"."+key, s.Properties[key], f.Type)
 				delete(extra, key)
 			}

@@ -15,7 +15,7 @@ import (
 // A new one is for administrators alone until it is listed here.
 var (
 	forEverybody = regexp.MustCompile(`^GET /api/whoami$`)
-	forTeams     = regexp.MustCompile(`^GET (/v1/queues|/metrics/queues|/api/(overview|version|cluster-name|extensions|vhosts|vhosts/{vhost}(/connections|/channels)?))$|` +
+	forTeams     = regexp.MustCompile(`^GET (/v1/(queues|drops|top)|/metrics/queues|/api/(overview|version|cluster-name|extensions|vhosts|vhosts/{vhost}(/connections|/channels)?))$|` +
 		`^GET /api/(queues|exchanges|bindings|connections|channels|consumers|policies|operator-policies|parameters|vhost-limits|` +
 		`feature-flags|deprecated-features|health|healthchecks|aliveness-test)\b`)
 	forManagers     = regexp.MustCompile(`^(PUT|POST|DELETE) /api/(queues|exchanges|bindings|connections)/`)

@@ -31,9 +31,12 @@ func (s *server) v1() []web.Route {
 	return []web.Route{
 		web.Get("/v1/status", s.status),
 		{Pattern: "GET /v1/queues", Role: auth.Management, Handler: web.Func(s.queues)}, // A team sees its own vhosts.
+		{Pattern: "GET /v1/drops", Role: auth.Management, Handler: web.Func(s.drops)},
+		{Pattern: "GET /v1/top", Role: auth.Management, Handler: web.Func(s.top)},
 		web.Get("/v1/replicas", s.replicas),
 		web.Get("/v1/state-hashes", s.stateHashes),
 		web.Get("/v1/explain", s.explain),
+		web.Get("/v1/drains", s.drains),
 		web.Get("/v1/audit", s.audit),
 		{Pattern: "GET /v1/openapi.yaml", Role: auth.Monitoring, Handler: http.HandlerFunc(serveOpenAPI)},
 		// These two change nothing, but take the same body as the commands. Only an administrator can add a stop lease.
@@ -132,8 +135,9 @@ func (s *server) queues(r *http.Request) (any, error) {
 		return nil, err
 	}
 	doc := Queues{make([]Queue, len(list.Queues)), list.Total}
+	down := downNodes(s.metadata.Cluster())
 	for i, q := range list.Queues {
-		doc.Queues[i] = newQueue(q)
+		doc.Queues[i] = newQueue(q, down)
 	}
 	return doc, nil
 }
@@ -143,11 +147,12 @@ func (s *server) allQueues(r *http.Request, query meta.QueueQuery) (any, error) 
 	const pieceBytes = 256 << 10
 	var pieces [][]byte
 	piece, total := []byte(`{"queues":[`), 0
+	down := downNodes(s.metadata.Cluster())
 	for q, err := range s.api.EachQueue(r, query) {
 		if err != nil {
 			return nil, err
 		}
-		text, err := json.Marshal(newQueue(q))
+		text, err := json.Marshal(newQueue(q, down))
 		if err != nil {
 			return nil, err
 		}
@@ -243,7 +248,33 @@ func (s *server) explain(r *http.Request) (any, error) {
 		// A queue that cannot answer is the one most in need of explaining.
 		told = Explanation{Next: "unknown, because its copies did not answer: " + err.Error()}
 	}
-	return newExplained(*q, told, s.metadata.Cluster()), nil
+	doc := newExplained(*q, told, s.metadata.Cluster())
+	if doc.Next == nothingToDo || strings.HasPrefix(doc.Next, waitFor) {
+		doc.Next = cmp.Or(s.nextRepair(r.Context(), q), doc.Next)
+	}
+	doc.Drops = s.dropsOfQueue(r, vhost, q.Record.FirstName())
+	return doc, nil
+}
+
+const nothingToDo, waitFor = "nothing to do", "wait: "
+
+// nextRepair says when the copy that a queue has on a dead node will be replaced. It is empty if there is none, or if the queue has a worse problem.
+func (s *server) nextRepair(ctx context.Context, q *meta.QueueStatus) string {
+	down := slices.DeleteFunc(downNodes(s.metadata.Cluster()), func(name string) bool { return !slices.Contains(q.Desired, name) })
+	if len(down) == 0 || q.State == "blocked" {
+		return ""
+	}
+	status, err := s.metadata.Status(ctx)
+	if err != nil {
+		return waitFor + "node " + down[0] + " is down"
+	}
+	var steps []string
+	for _, n := range status.Nodes {
+		if slices.Contains(down, n.Name) {
+			steps = append(steps, "node "+n.Name+" is down, and "+status.RepairOf(n))
+		}
+	}
+	return waitFor + strings.Join(steps, "; ")
 }
 
 // members is rabbit.API.Members.
@@ -261,20 +292,20 @@ func (s *server) members(ctx context.Context, q *meta.QueueStatus) (members []ra
 }
 
 func newExplained(q meta.QueueStatus, told Explanation, cluster *meta.Cluster) Explained {
-	doc := Explained{Queue: newQueue(q), Next: told.Next, Remedy: q.Remedy, Copies: []ExplainedCopy{}, Recent: web.List(told.Recent)}
+	doc := Explained{Queue: newQueue(q, downNodes(cluster)), Next: told.Next, Remedy: q.Remedy, Copies: []ExplainedCopy{}, Recent: web.List(told.Recent)}
 	// The leader knows only its placement, and not why that has yet to change.
 	if q.Reason == meta.Wrecked {
 		doc.Next = meta.WreckRemedy(q.VHost, q.Name)
 	} else if told.Next == (reconcile.Step{}).String() {
-		if doc.Next = "nothing to do"; q.Reason != "" {
-			doc.Next = "wait: " + q.Reason
+		if doc.Next = nothingToDo; q.Reason != "" {
+			doc.Next = waitFor + q.Reason
 		}
 	}
 	for _, c := range told.Copies {
 		node, _ := cluster.Node(c.Node)
 		doc.Copies = append(doc.Copies, ExplainedCopy{
 			Node: cluster.NodeName(c.Node), Zone: node.Zone, Rack: node.Rack, Role: c.role(told.Leader),
-			Desired: slices.Contains(q.Record.Desired, c.Node), Answered: c.Answered,
+			Desired: slices.Contains(q.Record.Desired, c.Node), Answered: c.Answered, IsDown: node.Down,
 			Term: c.Term, LastIndex: c.LastIndex, Lag: c.Lag, LackingBytes: c.LackingBytes,
 		})
 	}

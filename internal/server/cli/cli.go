@@ -116,7 +116,7 @@ Exit codes: 0 done (also when repeated), 1 error, 2 usage,
 		}
 	}
 	section("Running nodes", p.dev(), p.serve(), p.initCluster(), p.inspect(), p.republish())
-	section("Looking", status(), queues(), consumers(), explain(), safeToStop(), audit())
+	section("Looking", status(), queues(), consumers(), drops(), top(), explain(), safeToStop(), drains(), audit())
 	section("Changing the cluster", drain(), undrain(), remove(), admit(), scale(), maintenance(), roll(), upgrade(), moves(), setAside(), proceedWithout(), p.recover(), salvageQueue())
 	section("Clients and messages", connections(), publish(), peek(), purge(), moveBack(), quarantine())
 	section("Queues and routing", queueCommands(), exchanges(), bindings())

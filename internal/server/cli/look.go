@@ -90,7 +90,7 @@ func (o *operator) printStatus(s admin.Status) {
 	switch {
 	case s.Converged:
 		o.printf("Converged: every copy is where it is wanted, on the %s above. A node that is starting counts only once it is listed.\n", count(len(s.Nodes), "node", "nodes"))
-	case s.Moves.Running+s.Moves.Pending == 0:
+	case s.Moves.Running+s.Moves.Pending == s.Moves.Unchecked:
 		o.printf("Not converged. No copy is moving, but the cluster waits for:\n")
 	default: // After a restart, queues are pending until their leaders have reported, although none has to move.
 		o.printf("Not converged. Queues that are moving: %s, with %s left. Queues yet to be moved or checked: %s.\n",
@@ -157,6 +157,9 @@ func nodeNotes(n meta.NodeStatus, metadataLeader string) string {
 	note(n.DamagedCopies > 0, "repairing "+count(n.DamagedCopies, "copy", "copies"))
 	note(n.SetAsideTotal > 0, "has set-aside files")
 	note(n.Lost, "given up for lost")
+	if n.RepairInSeconds != nil {
+		note(true, fmt.Sprintf("repair starts in %d s", *n.RepairInSeconds))
+	}
 	note(n.Leaving > 0, count(n.Leaving, "copy", "copies")+" leaving")
 	return strings.Join(notes, ", ")
 }
@@ -250,7 +253,7 @@ func (o *operator) printTraffic(queues []admin.Queue) {
 
 func explain() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "explain QUEUE", Short: "Show a queue's copies, their lag, and its next step or why it waits", Args: exactly("QUEUE"),
+		Use: "explain QUEUE", Short: "Show a queue's copies, their lag, its next step or why it waits, and what it has dropped", Args: exactly("QUEUE"),
 	}
 	vhost := cmd.Flags().String("vhost", "/", "the queue's `VHOST`")
 	return operate(cmd, func(o *operator, args []string) error {
@@ -301,6 +304,10 @@ func (o *operator) printExplained(doc admin.Explained) {
 		}
 	}
 	t.end()
+	if doc.Drops != nil {
+		o.printf("\n")
+		o.printDrops(*doc.Drops)
+	}
 	if len(doc.Recent) > 0 {
 		o.printf("\nRecently:\n")
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -41,7 +42,7 @@ An interruption stops it too, and loses no letter. A moved letter is never dropp
 		if err != nil {
 			return err
 		}
-		return o.showMovedBack(doc, "Left %s, whose queues are unknown, gone, full or not yours to write to, or no longer dead-letter to the exchange that the messages came through.\n")
+		return o.showMovedBack(doc, "Left %s")
 	})
 }
 
@@ -56,7 +57,7 @@ func quarantine() *cobra.Command {
 		if err != nil && !refusedWith(err, rabbit.CodeNotFound) { // The queue is declared only when the first letter needs it.
 			return err
 		}
-		return o.showMovedBack(doc, "Left %s in quarantine, whose queues are unknown, gone or full.\n")
+		return o.showMovedBack(doc, "Left %s in quarantine")
 	}))
 }
 
@@ -100,7 +101,7 @@ func (o *operator) showMovedBack(doc rabbit.MovedBack, leftFormat string) error 
 	return o.show(doc, func() {
 		o.printf("Moved %s back.\n", count(doc.Moved, "message", "messages"))
 		if doc.Left > 0 {
-			o.printf(leftFormat, count(doc.Left, "message", "messages"))
+			o.printf(leftFormat+": %s.\n", count(doc.Left, "message", "messages"), printable(cmp.Or(doc.LeftBecause, "their queues are gone, full or not yours")))
 		}
 		if doc.Waiting > 0 {
 			o.printf("Could not try %s, because of a pause before a retry, or an earlier message with the same key.\n", count(doc.Waiting, "message", "messages"))

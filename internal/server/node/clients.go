@@ -24,6 +24,7 @@ func (n *node) openClientsDesk(server *gateway.Server) {
 	n.clientsDesk = inquiry.New(n.loop, n.core.Mesh, peer.Clients, func(q gateway.Query, reply func([]gateway.Connection)) {
 		reply(server.Connections(q))
 	})
+	n.openTrafficDesk(server)
 }
 
 func (n local) Clients(ctx context.Context, q gateway.Query) (rabbit.Clients, error) {

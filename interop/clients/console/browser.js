@@ -56,8 +56,9 @@ async function api(request, body) {
   return text;
 }
 
-/** Loads the console anew, logged in. */
+/** Loads the console anew, logged in, and with no vhost chosen. */
 async function open(hash) {
+  if (page.url() !== "about:blank") await page.evaluate("sessionStorage.removeItem('vhost')");
   await page.goto("about:blank");
   await page.goto(`${admin.href}#${hash}`);
 }

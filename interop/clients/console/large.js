@@ -43,7 +43,7 @@ const steps = {
     await firstQueueIs(BACKLOG);
   },
   async search() {
-    await page.getByLabel("Search Queues").fill(BACKLOG);
+    await page.getByLabel("Search Queues").fill(BACKLOG.toUpperCase());
     await see("1–1 of 1");
   },
   async queue() {
@@ -56,6 +56,14 @@ const steps = {
   async connections() {
     await visit("Connections");
     await see(/^1–\d+ of /);
+  },
+  async drops() {
+    await visit("Drops");
+    await see("This lacks what was counted by");
+  },
+  async loudest() {
+    await visit("Busiest");
+    await page.getByRole("button", { name: "Close…" }).nth(1).waitFor();
   },
   async preview() {
     await visit("Cluster");
@@ -70,6 +78,12 @@ const steps = {
   async drained() {
     await see("Converged", DRAIN_PATIENCE_MS);
     await page.locator(".node.drained").first().waitFor();
+  },
+  async record() {
+    await page.reload();
+    await see(/^The (drain|repair) of /);
+    await page.locator(".record .trace").nth(1).waitFor();
+    await page.locator(".record").scrollIntoViewIfNeeded();
   },
   async afterwards() {
     await visit("Queues");

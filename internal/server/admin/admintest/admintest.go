@@ -21,6 +21,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/traffic"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/registrar"
@@ -322,6 +323,12 @@ func (local) Clients(_ context.Context, q gateway.Query) (found rabbit.Clients, 
 	}
 	return found, nil
 }
+
+func (local) Traffic(context.Context, traffic.Query) ([]traffic.Answer, []string, error) {
+	return nil, nil, nil
+}
+
+func (local) Totals(context.Context) ([]traffic.Totals, error) { return nil, nil }
 
 func (local) Browse(context.Context, ident.Node, queuehost.BrowseQuery) (queuehost.Browsed, error) {
 	return queuehost.Browsed{OK: true}, nil

@@ -265,3 +265,8 @@ func (c *Cluster) Audit(done func([]meta.AuditEntry, error)) {
 		return slices.DeleteFunc(c.state.Audit.All(), bySetup), nil
 	})
 }
+
+// Drains implements ask.Feed.
+func (c *Cluster) Drains(done func([]meta.DrainRecord, error)) {
+	answer(c, done, func() ([]meta.DrainRecord, error) { return c.state.Drains.All(), nil })
+}

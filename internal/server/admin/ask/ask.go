@@ -26,6 +26,7 @@ type Feed interface {
 	Definitions(whole bool, done func(*meta.Definitions, error))
 	Retained(meta.RetainedQuery, func(*meta.RetainedPage, error))
 	Audit(func([]meta.AuditEntry, error))
+	Drains(func([]meta.DrainRecord, error))
 }
 
 // patience is longer than the feed's own, so it runs out only if the loop has stopped.
@@ -108,6 +109,11 @@ func (m Metadata) Definitions(ctx context.Context, whole bool) (*meta.Definition
 // Retained returns a page of MQTT's retained messages.
 func (m Metadata) Retained(ctx context.Context, q meta.RetainedQuery) (*meta.RetainedPage, error) {
 	return query(ctx, m.Loop, func(done func(*meta.RetainedPage, error)) { m.Feed.Retained(q, done) })
+}
+
+// Drains returns the records of drains and repairs.
+func (m Metadata) Drains(ctx context.Context) ([]meta.DrainRecord, error) {
+	return query(ctx, m.Loop, m.Feed.Drains)
 }
 
 // Audit returns the record of operators' commands.

@@ -24,8 +24,12 @@ func (a *API) accessRoutes() []web.Route {
 			if err != nil {
 				return nil, err
 			}
+			meters, err := a.Counter().ofVHosts(r)
+			if err != nil {
+				return nil, err
+			}
 			show := func(v VHost) shownVHost {
-				return a.showVHost(v, newTraffic(sums[v.Name], nil, nil))
+				return a.showVHost(v, meters.addTo(newFlow(sums[v.Name], nil, nil), v.Name))
 			}
 			return streaming(r, converted(listOf(vhostsOf(d)), show), func(v shownVHost) string { return v.Name })
 		})),

@@ -11,6 +11,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/text"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/gateway"
 	"github.com/drover-mq/drover/internal/server/admin/web"
@@ -29,22 +30,26 @@ const leftOutHeader = "Drover-Left-Out"
 // answerHeaderKey finds, in a request's context, the http.Header of its answer.
 type answerHeaderKey struct{}
 
-func (a *API) clientRoutes() []web.Route {
+// clientLists is the part of the API that serves connections, channels and consumers.
+type clientLists struct{ api *API }
+
+func (l clientLists) routes() []web.Route {
+	a := l.api
 	return []web.Route{
-		a.look("/api/connections", a.listConnections),
-		a.look("/api/vhosts/{vhost}/connections", a.listConnections),
-		a.look("/api/connections/username/{user}", a.listConnections),
-		a.look("/api/connections/{connection}", a.getConnection),
-		a.manage("DELETE /api/connections/{connection}", a.closeConnections),
-		a.manage("DELETE /api/connections/username/{user}", a.closeConnections),
+		a.look("/api/connections", l.listConnections),
+		a.look("/api/vhosts/{vhost}/connections", l.listConnections),
+		a.look("/api/connections/username/{user}", l.listConnections),
+		a.look("/api/connections/{connection}", l.getConnection),
+		a.manage("DELETE /api/connections/{connection}", l.closeConnections),
+		a.manage("DELETE /api/connections/username/{user}", l.closeConnections),
 
-		a.look("/api/channels", a.listChannels),
-		a.look("/api/vhosts/{vhost}/channels", a.listChannels),
-		a.look("/api/connections/{connection}/{what}", a.listChannels), // "channels" would conflict with "username"
-		a.look("/api/channels/{name}", a.getChannel),
+		a.look("/api/channels", l.listChannels),
+		a.look("/api/vhosts/{vhost}/channels", l.listChannels),
+		a.look("/api/connections/{connection}/{what}", l.listChannels), // "channels" would conflict with "username"
+		a.look("/api/channels/{name}", l.getChannel),
 
-		a.look("/api/consumers", a.listConsumers),
-		a.look("/api/consumers/{vhost}", a.listConsumers),
+		a.look("/api/consumers", l.listConsumers),
+		a.look("/api/consumers/{vhost}", l.listConsumers),
 	}
 }
 
@@ -71,11 +76,12 @@ type Connection struct {
 	ConnectedAt   int64             `json:"connected_at"`
 	GivenName     string            `json:"user_provided_name,omitempty"`
 	Client        map[string]string `json:"client_properties"`
+	Stats         object            `json:"message_stats,omitempty"`
 }
 
 func splitAddr(addr string) (host string, port int) {
-	host, text, _ := net.SplitHostPort(addr)
-	port, _ = strconv.Atoi(text)
+	host, digits, _ := net.SplitHostPort(addr)
+	port, _ = strconv.Atoi(digits)
 	return host, port
 }
 
@@ -84,7 +90,7 @@ func newConnection(c gateway.Connection) Connection {
 		Name: c.Name, Node: c.Node, User: c.User, VHost: c.VHost, State: "running", BlockedReason: c.Blocked,
 		Type: "network", Protocol: cmp.Or(c.Protocol, "AMQP 0-9-1"), SSL: c.TLS, Mechanism: c.Mechanism,
 		Channels: c.Channels, ChannelsMax: c.ChannelsMax, FrameMax: c.FrameBytesMax, Timeout: int(c.Heartbeat.Seconds()),
-		ConnectedAt: c.ConnectedUnixMillis, GivenName: c.Client["connection_name"], Client: c.Client,
+		ConnectedAt: c.ConnectedUnixMillis, GivenName: c.Client["connection_name"], Client: c.Client, Stats: clientStats(c.Traffic),
 	}
 	doc.Host, doc.Port = splitAddr(c.LocalAddr)
 	doc.PeerHost, doc.PeerPort = splitAddr(c.PeerAddr)
@@ -138,54 +144,54 @@ func (a *API) clients(r *http.Request, q gateway.Query) ([]gateway.Connection, e
 }
 
 // visibleClients returns the connections that the path selects and the user may see.
-func (a *API) visibleClients(r *http.Request, details bool) ([]gateway.Connection, error) {
+func (l clientLists) visibleClients(r *http.Request, details bool) ([]gateway.Connection, error) {
 	q, refusal := pathClients(r, seesAll(r))
-	_, missing := a.vhost(r)
+	_, missing := l.api.vhost(r)
 	if err := cmp.Or(refusal, missing); err != nil {
 		return nil, err
 	}
 	q.Details = details
-	return a.withNamesakes(r, q, seesAll(r))
+	return l.withNamesakes(r, q, seesAll(r))
 }
 
 // withNamesakes runs a query. If all is set, a user's name also finds the holders of tokens of that name, as in RabbitMQ.
-func (a *API) withNamesakes(r *http.Request, q gateway.Query, all bool) ([]gateway.Connection, error) {
-	found, err := a.clients(r, q)
-	if !all || q.User == "" || a.Verifier.Tokens == nil {
+func (l clientLists) withNamesakes(r *http.Request, q gateway.Query, all bool) ([]gateway.Connection, error) {
+	found, err := l.api.clients(r, q)
+	if !all || q.User == "" || l.api.Verifier.Tokens == nil {
 		return found, err
 	}
 	q.User = auth.TokenUserPrefix + q.User
-	more, moreErr := a.clients(r, q)
+	more, moreErr := l.api.clients(r, q)
 	return append(found, more...), cmp.Or(err, moreErr)
 }
 
-func (a *API) listConnections(r *http.Request) (any, error) {
-	found, err := a.visibleClients(r, false)
+func (l clientLists) listConnections(r *http.Request) (any, error) {
+	found, err := l.visibleClients(r, false)
 	if err != nil {
 		return nil, err
 	}
 	search := r.URL.Query().Get("search")
 	matches := func(c Connection) bool {
-		return strings.Contains(c.Name, search) || strings.Contains(c.GivenName, search)
+		return text.ContainsFold(c.Name, search) || text.ContainsFold(c.GivenName, search) || text.ContainsFold(c.Client["client_id"], search)
 	}
 	return listing(r, where(each(found, newConnection), matches), func(c Connection) string { return c.Name })
 }
 
-func (a *API) getConnection(r *http.Request) (any, error) {
-	found, err := a.visibleClients(r, false)
+func (l clientLists) getConnection(r *http.Request) (any, error) {
+	found, err := l.visibleClients(r, false)
 	if err != nil {
 		return nil, err
 	}
 	return newConnection(found[0]), nil
 }
 
-func (a *API) closeConnections(r *http.Request) (any, error) {
+func (l clientLists) closeConnections(r *http.Request) (any, error) {
 	q, err := pathClients(r, isAdministrator(r))
 	if err != nil {
 		return nil, err
 	}
 	q.CloseBecause = fmt.Sprintf("%.200s", cmp.Or(r.Header.Get("X-Reason"), r.URL.Query().Get("reason"), "Closed via management plugin"))
-	_, err = a.withNamesakes(r, q, isAdministrator(r))
+	_, err = l.withNamesakes(r, q, isAdministrator(r))
 	return web.Empty(http.StatusNoContent), err
 }
 
@@ -205,6 +211,7 @@ type channel struct {
 	Unconfirmed    int        `json:"messages_unconfirmed"`
 	Connection     object     `json:"connection_details"`
 	Consumers      []Consumer `json:"consumer_details"`
+	Stats          object     `json:"message_stats,omitempty"`
 }
 
 // Consumer is a subscription to a queue.
@@ -239,7 +246,7 @@ func newChannel(c Connection, ch gateway.Channel) channel {
 		Name: fmt.Sprintf("%s (%d)", c.Name, ch.Number), Number: ch.Number, Node: c.Node, User: c.User, VHost: c.VHost, State: c.State,
 		Confirm: ch.Confirms, Transactional: ch.Transactional, Prefetch: ch.Prefetch, GlobalPrefetch: ch.GlobalPrefetch,
 		ConsumerCount: len(ch.Consumers), Unacked: ch.Unacked, Unconfirmed: ch.Unconfirmed,
-		Connection: object{"name": c.Name, "peer_host": c.PeerHost, "peer_port": c.PeerPort}, Consumers: []Consumer{},
+		Connection: object{"name": c.Name, "peer_host": c.PeerHost, "peer_port": c.PeerPort}, Consumers: []Consumer{}, Stats: clientStats(ch.Traffic),
 	}
 	for _, o := range ch.Consumers {
 		consumer := Consumer{
@@ -267,21 +274,21 @@ func channelsOf(connections []gateway.Connection) (channels []channel) {
 
 func channelName(c channel) string { return c.Name }
 
-func (a *API) listChannels(r *http.Request) (any, error) {
+func (l clientLists) listChannels(r *http.Request) (any, error) {
 	if what := part(r, "what"); what != "" && what != "channels" {
 		return nil, notFound("part of a connection", what)
 	}
-	found, err := a.visibleClients(r, true)
+	found, err := l.visibleClients(r, true)
 	if err != nil {
 		return nil, err
 	}
 	return listing(r, channelsOf(found), channelName)
 }
 
-func (a *API) getChannel(r *http.Request) (any, error) {
+func (l clientLists) getChannel(r *http.Request) (any, error) {
 	connection, _, _ := strings.Cut(part(r, "name"), " (")
 	r.SetPathValue("connection", strings.ReplaceAll(connection, "%", "%25"))
-	found, err := a.visibleClients(r, true)
+	found, err := l.visibleClients(r, true)
 	if err != nil {
 		return nil, err
 	}
@@ -300,12 +307,12 @@ func (a *API) consumers(r *http.Request, vhost, queue string) ([]Consumer, error
 	return consumers, err
 }
 
-func (a *API) listConsumers(r *http.Request) (any, error) {
-	vhost, err := a.vhost(r)
+func (l clientLists) listConsumers(r *http.Request) (any, error) {
+	vhost, err := l.api.vhost(r)
 	if err != nil {
 		return nil, err
 	}
-	consumers, err := a.consumers(r, vhost, r.URL.Query().Get("queue"))
+	consumers, err := l.api.consumers(r, vhost, r.URL.Query().Get("queue"))
 	if err != nil {
 		return nil, err
 	}

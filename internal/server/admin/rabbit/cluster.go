@@ -118,13 +118,18 @@ func (a *API) overview(r *http.Request) (any, error) {
 	for _, sum := range sums {
 		all = all.Plus(sum)
 	}
-	traffic, err := a.sampled(r, subject, all)
+	shown, err := a.sampled(r, subject, all)
 	if err != nil {
 		return nil, err
 	}
+	meters, err := a.Counter().ofVHosts(r)
+	if err != nil {
+		return nil, err
+	}
+	shown = meters.addTo(shown, "")
 	counts, stats := object{"queues": all.Queues, "exchanges": t.exchanges, "connections": t.connections}, any(object{})
 	if !all.Partial {
-		counts["consumers"], stats = all.Stats.Consumers, traffic.Stats
+		counts["consumers"], stats = all.Stats.Consumers, shown.Stats
 	}
 	return columns[object](r)(object{
 		"product_name": "Drover", "product_version": a.Version,
@@ -143,8 +148,8 @@ func (a *API) overview(r *http.Request) (any, error) {
 			_, port := splitAddr(l.Addr)
 			return object{"node": a.Node, "description": "Drover's HTTP API", "path": "/", "port": strconv.Itoa(port)}
 		}),
-		"object_totals": counts,
-		"queue_totals":  struct{ *Lengths }{traffic.Lengths}, "message_stats": stats,
+		"object_totals": counts, "churn_rates": meters.churn(),
+		"queue_totals": struct{ *Lengths }{shown.Lengths}, "message_stats": stats,
 	}), nil
 }
 

@@ -28,10 +28,13 @@ type Listener struct {
 // A check returns why it fails, or "".
 type check func(*http.Request) (failure string, _ error)
 
-func (a *API) healthRoutes() []web.Route {
-	route := func(path string, c check) web.Route {
-		return a.look(path, func(r *http.Request) (any, error) {
-			failure, err := c(r)
+// healthChecks is the part of the API that serves RabbitMQ's health checks.
+type healthChecks struct{ api *API }
+
+func (c healthChecks) routes() []web.Route {
+	route := func(path string, run check) web.Route {
+		return c.api.look(path, func(r *http.Request) (any, error) {
+			failure, err := run(r)
 			if failure != "" {
 				return failedCheck(object{"reason": failure}), err
 			}
@@ -40,21 +43,21 @@ func (a *API) healthRoutes() []web.Route {
 	}
 	const checks = "/api/health/checks/"
 	return []web.Route{
-		route(checks+"alarms", a.checkAlarms),
-		route(checks+"local-alarms", a.checkLocalAlarms),
-		route(checks+"virtual-hosts", a.checkReady),
-		route(checks+"is-in-service", a.checkReady),
-		route(checks+"ready-to-serve-clients", a.checkReady),
-		route(checks+"metadata-store/initialized", a.checkReady),
-		route(checks+"metadata-store/initialized/with-data", a.checkHasVHost),
-		route(checks+"reached-target-cluster-size", a.checkReady), // No size can be set, so the target is RabbitMQ's default of one node.
-		route("/api/healthchecks/node", a.checkReady),
-		route("/api/healthchecks/node/{name}", a.checkNode),
-		route(checks+"node-is-quorum-critical", a.checkQuorumCritical),
-		route(checks+"port-listener/{port}", a.checkPort),
-		route(checks+"protocol-listener/{protocols}", a.checkProtocols),
-		route(checks+"certificate-expiration/{count}/{unit}", a.checkCertificate),
-		route("/api/aliveness-test/{vhost}", a.checkAliveness),
+		route(checks+"alarms", c.checkAlarms),
+		route(checks+"local-alarms", c.checkLocalAlarms),
+		route(checks+"virtual-hosts", c.checkReady),
+		route(checks+"is-in-service", c.checkReady),
+		route(checks+"ready-to-serve-clients", c.checkReady),
+		route(checks+"metadata-store/initialized", c.checkReady),
+		route(checks+"metadata-store/initialized/with-data", c.checkHasVHost),
+		route(checks+"reached-target-cluster-size", c.checkReady), // No size can be set, so the target is RabbitMQ's default of one node.
+		route("/api/healthchecks/node", c.checkReady),
+		route("/api/healthchecks/node/{name}", c.checkNode),
+		route(checks+"node-is-quorum-critical", c.checkQuorumCritical),
+		route(checks+"port-listener/{port}", c.checkPort),
+		route(checks+"protocol-listener/{protocols}", c.checkProtocols),
+		route(checks+"certificate-expiration/{count}/{unit}", c.checkCertificate),
+		route("/api/aliveness-test/{vhost}", c.checkAliveness),
 	}
 }
 
@@ -63,26 +66,26 @@ func failedCheck(body object) web.Answer {
 	return web.Answer{Status: http.StatusServiceUnavailable, Body: body}
 }
 
-func (a *API) checkHasVHost(r *http.Request) (string, error) {
-	if len(a.Metadata.Cluster().VHosts) == 0 {
+func (c healthChecks) checkHasVHost(r *http.Request) (string, error) {
+	if len(c.api.Metadata.Cluster().VHosts) == 0 {
 		return "there is no vhost", nil
 	}
-	return a.checkReady(r)
+	return c.checkReady(r)
 }
 
-func (a *API) checkReady(*http.Request) (string, error) {
-	if err := a.Local.Ready(); err != nil {
+func (c healthChecks) checkReady(*http.Request) (string, error) {
+	if err := c.api.Local.Ready(); err != nil {
 		return err.Error(), nil
 	}
 	return "", nil
 }
 
 // checkNode can tell of another node only whether it is live.
-func (a *API) checkNode(r *http.Request) (string, error) {
-	if a.dropNodePrefix(r); part(r, "name") == a.Node {
-		return a.checkReady(r)
+func (c healthChecks) checkNode(r *http.Request) (string, error) {
+	if c.api.dropNodePrefix(r); part(r, "name") == c.api.Node {
+		return c.checkReady(r)
 	}
-	s, err := a.Metadata.Status(r.Context())
+	s, err := c.api.Metadata.Status(r.Context())
 	if err != nil {
 		return err.Error(), nil
 	}
@@ -103,33 +106,33 @@ func alarm(warnings []health.Warning) string {
 	return ""
 }
 
-func (a *API) checkAlarms(r *http.Request) (string, error) {
-	s, err := a.Metadata.Status(r.Context())
+func (c healthChecks) checkAlarms(r *http.Request) (string, error) {
+	s, err := c.api.Metadata.Status(r.Context())
 	if err != nil {
 		return err.Error(), nil
 	}
-	if a.hasTwoHistories() {
+	if c.api.hasTwoHistories() {
 		return "an alarm is in effect: " + string(health.TwoHistories), nil
 	}
-	return alarm(slices.Concat(a.Health.MachineWarnings(), s.Warnings)), nil
+	return alarm(slices.Concat(c.api.Health.MachineWarnings(), s.Warnings)), nil
 }
 
 func (a *API) hasTwoHistories() bool { return len(a.Metadata.Cluster().Rivals.Open()) > 0 }
 
 // checkLocalAlarms is what load balancers ask, so it also fails on a node that takes no clients.
-func (a *API) checkLocalAlarms(r *http.Request) (string, error) {
-	if failure := alarm(a.Health.MachineWarnings()); failure != "" {
+func (c healthChecks) checkLocalAlarms(r *http.Request) (string, error) {
+	if failure := alarm(c.api.Health.MachineWarnings()); failure != "" {
 		return failure, nil
 	}
-	return a.checkReady(r)
+	return c.checkReady(r)
 }
 
-func (a *API) checkQuorumCritical(r *http.Request) (string, error) {
-	verdict, err := a.Metadata.SafeToStop(r.Context(), meta.StopQuestion{Selection: meta.Selection{Nodes: []string{a.Node}}})
+func (c healthChecks) checkQuorumCritical(r *http.Request) (string, error) {
+	verdict, err := c.api.Metadata.SafeToStop(r.Context(), meta.StopQuestion{Selection: meta.Selection{Nodes: []string{c.api.Node}}})
 	switch {
 	case err != nil:
 		return err.Error(), nil
-	case verdict.Safe || len(meta.Machines(a.Metadata.Cluster().Nodes, meta.Node.IsFirst)) == 1:
+	case verdict.Safe || len(meta.Machines(c.api.Metadata.Cluster().Nodes, meta.Node.IsFirst)) == 1:
 		return "", nil
 	}
 	return "the metadata or some queues would lose their majority if this node stopped", nil
@@ -137,10 +140,10 @@ func (a *API) checkQuorumCritical(r *http.Request) (string, error) {
 
 const noListener = "No active listener"
 
-func (a *API) checkPort(r *http.Request) (string, error) {
-	for _, l := range a.Local.Listeners() {
+func (c healthChecks) checkPort(r *http.Request) (string, error) {
+	for _, l := range c.api.Local.Listeners() {
 		if _, port := splitAddr(l.Addr); strconv.Itoa(port) == part(r, "port") {
-			return a.checkReady(r)
+			return c.checkReady(r)
 		}
 	}
 	return noListener, nil
@@ -154,25 +157,25 @@ var protocolNames = map[string]*regexp.Regexp{
 }
 
 // checkProtocols takes a list with commas, and needs a listener for each.
-func (a *API) checkProtocols(r *http.Request) (string, error) {
+func (c healthChecks) checkProtocols(r *http.Request) (string, error) {
 	for name := range strings.SplitSeq(strings.ToLower(part(r, "protocols")), ",") {
 		serves := func(l Listener) bool {
 			return l.Protocol == name || protocolNames[l.Protocol] != nil && protocolNames[l.Protocol].MatchString(name)
 		}
-		if !slices.ContainsFunc(a.Local.Listeners(), serves) {
+		if !slices.ContainsFunc(c.api.Local.Listeners(), serves) {
 			return noListener, nil
 		}
 	}
-	return a.checkReady(r)
+	return c.checkReady(r)
 }
 
-func (a *API) checkCertificate(r *http.Request) (string, error) {
+func (c healthChecks) checkCertificate(r *http.Request) (string, error) {
 	days := map[string]int{"days": 1, "weeks": 7, "months": 30, "years": 365}[part(r, "unit")]
 	count, err := strconv.ParseUint(part(r, "count"), 10, 16)
 	if days == 0 || err != nil {
 		return "", badRequest("give a whole number, and days, weeks, months or years")
 	}
-	for _, l := range a.Local.Listeners() {
+	for _, l := range c.api.Local.Listeners() {
 		if !l.Expires.IsZero() && l.Expires.Before(time.Now().AddDate(0, 0, days*int(count))) {
 			return fmt.Sprintf("the certificate expires at %s", l.Expires.UTC().Format(time.RFC3339)), nil
 		}
@@ -183,8 +186,8 @@ func (a *API) checkCertificate(r *http.Request) (string, error) {
 // alivenessQueue is the name that RabbitMQ uses, and so the one that monitors have permissions for.
 const alivenessQueue = "aliveness-test"
 
-func (a *API) mayTestAliveness(r *http.Request, vhost string) bool {
-	granted, _ := a.Metadata.Cluster().Permission(by(r), vhost)
+func (c healthChecks) mayTestAliveness(r *http.Request, vhost string) bool {
+	granted, _ := c.api.Metadata.Cluster().Permission(by(r), vhost)
 	p, _ := auth.Compile(granted.Configure, granted.Write, granted.Read) // Nil allows nothing.
 	if token := web.User(r).Token; token != nil {
 		p = token.Permission(vhost)
@@ -194,19 +197,19 @@ func (a *API) mayTestAliveness(r *http.Request, vhost string) bool {
 
 // checkAliveness sends a message through a queue of this node's own, which is left for
 // the next check and goes when checks stop.
-func (a *API) checkAliveness(r *http.Request) (string, error) {
-	vhost, err := a.vhost(r)
+func (c healthChecks) checkAliveness(r *http.Request) (string, error) {
+	vhost, err := c.api.vhost(r)
 	if err != nil {
 		return "", err
 	}
-	if !a.mayTestAliveness(r, vhost) {
+	if !c.mayTestAliveness(r, vhost) {
 		return "", notAuthorised("the test needs permission to configure and read the queue '" + alivenessQueue + "', and to write to 'amq.default'")
 	}
-	if err := a.Local.Ready(); err != nil {
+	if err := c.api.Local.Ready(); err != nil {
 		return err.Error(), nil
 	}
-	q := broker.QueueDeclare{Name: alivenessQueue + "-" + a.Node, Args: amqp.Table{"x-expires": 300_000, "x-max-length": 1000}, IgnoresCounts: true}
-	err = a.onChannelAs(r, web.Caller{}, func(ch *ask.Channel) error {
+	q := broker.QueueDeclare{Name: alivenessQueue + "-" + c.api.Node, Args: amqp.Table{"x-expires": 300_000, "x-max-length": 1000}, IgnoresCounts: true}
+	err = c.api.onChannelAs(r, web.Caller{}, func(ch *ask.Channel) error {
 		if _, err := declareQueue(ch, q); err != nil {
 			return err
 		}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
+	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -26,6 +28,8 @@ type MoveBackRequest struct {
 type MovedBack struct {
 	Moved int `json:"moved"`
 	Left  int `json:"left"`
+	// LeftBecause has the first few reasons.
+	LeftBecause string `json:"left_because,omitempty"`
 	// Untouched counts the ready messages from the first that is no dead letter, if the move stopped there.
 	Untouched int `json:"untouched,omitempty"`
 	// IsBackAlready says that this message is in the queue in which it last died. Only that death can be undone.
@@ -79,6 +83,7 @@ type letterMove struct {
 	lettersAhead int
 	// stopped has the origins of the letters that were left. Their later letters stay too, or they would overtake.
 	stopped map[broker.Origin]bool
+	reasons []string
 }
 
 // run tries no more letters than there were at first, and each once. It holds those that are left, or have died again, until the end.
@@ -133,8 +138,21 @@ func (m *letterMove) try(ch *ask.Channel, d *broker.Delivery) error {
 	default:
 		m.Left++
 		m.stopped[origin] = true
+		m.noteReason(d.StaysBecause)
 	}
 	return nil
+}
+
+func (m *letterMove) noteReason(reason string) {
+	const reasonsMax = 5
+	switch {
+	case slices.Contains(m.reasons, reason), len(m.reasons) > reasonsMax:
+		return
+	case len(m.reasons) == reasonsMax:
+		reason = "and there are other reasons"
+	}
+	m.reasons = append(m.reasons, reason)
+	m.LeftBecause = strings.Join(m.reasons, "; ")
 }
 
 // pass holds a letter until the end of the move.

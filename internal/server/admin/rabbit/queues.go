@@ -78,7 +78,7 @@ type Queue struct {
 	Definition     amqp.Table `json:"effective_policy_definition"`
 	DeliveryLimit  any        `json:"delivery_limit"`
 
-	traffic
+	flow
 	*Figures // left out if they are not known
 
 	ConsumerDetails []Consumer `json:"consumer_details,omitzero"` // only when one queue is asked for
@@ -115,7 +115,7 @@ func newQueue(q meta.QueueStatus) Queue {
 		declaredQueue: newDeclaredQueue(q.Record), Exclusive: q.Record.Exclusive(), Policy: q.Record.Policy,
 		State: state, Node: q.Leader, Leader: q.Leader, Members: web.List(q.Voters),
 		OperatorPolicy: q.Policies.OperatorPolicy, Definition: q.Policies.Definition, DeliveryLimit: deliveryLimit,
-		traffic: newTraffic(sumOf(q), nil, nil), Figures: figuresOf(q),
+		flow: newFlow(sumOf(q), nil, nil), Figures: figuresOf(q),
 	}
 }
 
@@ -174,7 +174,7 @@ func (a *API) listQueues(r *http.Request) (any, error) {
 	}
 	describe := func(q meta.QueueStatus) Queue {
 		doc := newQueue(q)
-		doc.traffic = present(sumOf(q))
+		doc.flow = present(sumOf(q))
 		return doc
 	}
 	// The metadata can search, sort and page, but must not run a client's pattern on its loop.
@@ -245,7 +245,7 @@ func (a *API) getQueue(r *http.Request) (any, error) {
 		return nil, err
 	}
 	doc, asked := newQueue(*q), r.URL.Query().Get("columns")
-	if doc.traffic, err = a.sampled(r, q.Record.Group, sumOf(*q)); err != nil {
+	if doc.flow, err = a.sampled(r, q.Record.Group, sumOf(*q)); err != nil {
 		return nil, err
 	}
 	doc.ConsumerDetails = []Consumer{}

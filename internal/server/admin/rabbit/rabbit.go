@@ -22,6 +22,8 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/pattern"
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/text"
+	"github.com/drover-mq/drover/internal/base/traffic"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/gateway"
 	"github.com/drover-mq/drover/internal/queue/queuehost"
@@ -55,6 +57,8 @@ type Local interface {
 	Listeners() []Listener
 	// Clients asks every live node about its AMQP connections.
 	Clients(context.Context, gateway.Query) (Clients, error)
+	// Traffic asks every cell for its counts, and names the nodes that gave none.
+	Traffic(context.Context, traffic.Query) (parts []traffic.Answer, leftOut []string, _ error)
 	// Browse asks a node for the first messages of a queue that it leads.
 	Browse(context.Context, ident.Node, queuehost.BrowseQuery) (queuehost.Browsed, error)
 }
@@ -62,7 +66,7 @@ type Local interface {
 // Routes lists all that is served under /api/.
 func (a *API) Routes() []web.Route {
 	return slices.Concat(
-		a.clusterRoutes(), a.healthRoutes(), a.clientRoutes(), a.queueRoutes(), a.messageRoutes(), a.exchangeRoutes(),
+		a.clusterRoutes(), healthChecks{a}.routes(), clientLists{a}.routes(), a.queueRoutes(), a.messageRoutes(), a.exchangeRoutes(),
 		a.accessRoutes(), a.topicRoutes(), a.policyRoutes(), a.limitRoutes(), a.definitionRoutes(), a.replicaRoutes(),
 	)
 }
@@ -79,7 +83,7 @@ func leftOut(name string) string {
 	case "stomp":
 		return "Drover does not speak STOMP"
 	case "traces", "trace-files":
-		return "Drover does not trace messages"
+		return "Drover does not trace messages. `drover drops` shows which were dropped, and why"
 	}
 	return ""
 }
@@ -325,7 +329,7 @@ func readPaging(r *http.Request) (p paging, err error) {
 }
 
 func (p paging) matches(name string) bool {
-	return strings.Contains(name, p.text) && (p.pattern == nil || p.pattern.Matches(name))
+	return text.ContainsFold(name, p.text) && (p.pattern == nil || p.pattern.Matches(name))
 }
 
 func (p paging) offset() int { return (p.page - 1) * p.size }

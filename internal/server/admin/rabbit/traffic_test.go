@@ -18,7 +18,7 @@ func TestAHistoryKeepsAnHourOfTheLatestSubjects(t *testing.T) {
 	if len(readings) != 721 {
 		t.Errorf("%d readings are kept", len(readings))
 	}
-	published := newTraffic(meta.Sum{}, nil, window{time.Minute, 20 * time.Second}.pick(readings)).Stats.PublishDetails
+	published := newFlow(meta.Sum{}, nil, window{time.Minute, 20 * time.Second}.pick(readings)).Stats.PublishDetails
 	if s := published.Samples; len(s) != 4 || s[0] != (sample{39990, 3999_000, 0}) || s[3].Value != 39390 || *published.AverageRate != 10 {
 		t.Errorf("the last minute is %+v, at %v a second", s, *published.AverageRate)
 	}
@@ -34,7 +34,7 @@ func TestAHistoryKeepsAnHourOfTheLatestSubjects(t *testing.T) {
 func TestOnlyRedeliveriesThatAreAcknowledgedShrinkAQueue(t *testing.T) {
 	for acks, want := range map[float64]float64{0: 0, 40: -40} {
 		sum := meta.Sum{DeliverRate: 40, TallyRates: meta.TallyRates{Ack: acks, Redeliver: 40}}
-		if got := newTraffic(sum, nil, nil).MessagesDetails.Rate; got != want {
+		if got := newFlow(sum, nil, nil).MessagesDetails.Rate; got != want {
 			t.Errorf("with %v acks a second it grows by %v", acks, got)
 		}
 	}

@@ -61,12 +61,12 @@ func vhostsOf(d *meta.Definitions) []VHost {
 // shownVHost is a VHost with what a file of definitions leaves out.
 type shownVHost struct {
 	VHost
-	traffic
+	flow
 	// ClusterState says of each node whether it serves the vhost.
 	ClusterState map[string]string `json:"cluster_state"`
 }
 
-func (a *API) showVHost(v VHost, t traffic) shownVHost {
+func (a *API) showVHost(v VHost, t flow) shownVHost {
 	v.DefaultQueueType = cmp.Or(v.DefaultQueueType, "undefined") // as in RabbitMQ
 	v.Protected = cmp.Or(v.Protected, new(false))
 	doc := shownVHost{v, t, map[string]string{}}
@@ -88,8 +88,12 @@ func (a *API) getVHost(r *http.Request, d *meta.Definitions) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	meters, err := a.Counter().ofVHosts(r)
+	if err != nil {
+		return nil, err
+	}
 	t, err := a.sampled(r, v.Name, sums[v.Name])
-	return tagged(columns[shownVHost](r)(a.showVHost(v, t)), d.FingerprintOf(v.Name)), err
+	return tagged(columns[shownVHost](r)(a.showVHost(v, meters.addTo(t, v.Name))), d.FingerprintOf(v.Name)), err
 }
 
 func (v VHost) label() meta.VHostLabel {

@@ -34,29 +34,60 @@ function runsOf(points, gapMs) {
   return runs;
 }
 
-/** Leaves a gap where valueOf gives undefined, and between samples that are more than gapMs apart. */
-export function drawChart(parent, samples, valueOf, tone, format, gapMs) {
+const TIME_LABEL_WIDTH = 85;
+const pointers = new WeakMap(); // how far from each chart's left edge the pointer is, while it is there
+
+/** Returns round times within a span, as many as there is room to label. */
+function ticks(end, span, width) {
+  const stepMs = 1000 * ([1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 1800, 3600, 21_600].find((s) => span / (1000 * s) <= width / TIME_LABEL_WIDTH) ?? 86_400);
+  const last = Math.floor(end / stepMs) * stepMs;
+  return Array.from({ length: Math.floor((last - end + span) / stepMs) + 1 }, (_, i) => last - i * stepMs);
+}
+
+/**
+ * Leaves a gap where valueOf gives undefined, and between samples that are more than gapMs apart. It draws a dashed line at each of marks.
+ * It labels the peak with its value and time, or the sample that the pointer is nearest to.
+ */
+export function drawChart(parent, samples, valueOf, tone, format, gapMs, { spanMinMs = SPAN_MIN_MS, marks = /** @type {number[]} */ ([]) } = {}) {
   const width = parent.clientWidth, height = parent.clientHeight, floor = height - BOTTOM;
   const end = samples.at(-1).at, latest = valueOf(samples.at(-1));
-  const span = Math.max(SPAN_MIN_MS, end - samples[0].at);
+  const span = Math.max(spanMinMs, end - samples[0].at);
   const runs = runsOf(samples.map((s) => ({ at: s.at, value: valueOf(s) })), gapMs);
   const top = ceiling(Math.max(...runs.flat().map((p) => p.value)));
   const x = (at) => width - ((end - at) / span) * (width - LEFT);
   const y = (value) => floor - (value / top) * (floor - TOP);
+  const reading = svg("g", {});
   parent.replaceChildren(svg("svg", { width, height, class: tone, role: "img", "aria-label": `Latest: ${latest === undefined ? "none" : format(latest)}` },
     ...[0, top / 2, top].flatMap((value) => [
       svg("line", { x1: LEFT, x2: width, y1: y(value), y2: y(value) }),
       svg("text", { x: LEFT - 8, y: y(value) + 4, "text-anchor": "end" }, format(value)),
     ]),
-    svg("text", { x: LEFT, y: height - 2 }, clock(end - span)),
-    svg("text", { x: width, y: height - 2, "text-anchor": "end" }, clock(end)),
+    ...ticks(end, span, width - LEFT).flatMap((at) => [
+      svg("line", { x1: x(at), x2: x(at), y1: floor, y2: floor + 5 }),
+      svg("text", { x: Math.min(x(at), width - 26), y: height - 2, "text-anchor": "middle" }, clock(at)),
+    ]),
+    ...marks.map((at) => svg("line", { class: "mark", x1: x(at), x2: x(at), y1: TOP, y2: floor })),
     ...runs.flatMap((run) => {
       const points = [run[0], ...run].map((p) => `${x(p.at).toFixed(1)},${y(p.value).toFixed(1)}`).join(" "); // A lone sample is a dot.
       return [
         svg("polygon", { class: "area", points: `${x(run[0].at)},${floor} ${points} ${x(run.at(-1).at)},${floor}` }),
         svg("polyline", { class: "trace", points }),
       ];
-    })));
+    }), reading));
+
+  const points = runs.flat(), least = (distance) => points.reduce((best, p) => (distance(p) < distance(best) ? p : best));
+  function label() {
+    if (!points.length) return;
+    const pointer = pointers.get(parent), { at, value } = least((p) => (pointer === undefined ? -p.value : Math.abs(x(p.at) - pointer)));
+    const isLeft = x(at) < (width + LEFT) / 2;
+    reading.replaceChildren(...(pointer === undefined && !value ? [] : [
+      svg("circle", { cx: x(at), cy: y(value), r: 3.5 }),
+      svg("text", { class: "reading", x: x(at) + (isLeft ? 7 : -7), y: Math.max(y(value) - 7, 4), "text-anchor": isLeft ? "start" : "end" }, `${format(value)} at ${clock(at)}`),
+    ]));
+  }
+  parent.onpointermove = (event) => label(pointers.set(parent, event.clientX - parent.getBoundingClientRect().left));
+  parent.onpointerleave = () => label(pointers.delete(parent));
+  label();
 }
 
 /** Asks a node for the samples that it has of the last ten minutes. */

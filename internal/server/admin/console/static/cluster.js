@@ -1,10 +1,11 @@
 // The cluster's page, and the health that every page shows.
 
 import { statusAge } from "./age.js";
-import { api } from "./api.js";
+import { api, login } from "./api.js";
 import { $, count, duration, failure, figure, h, number, show, size, sum } from "./common.js";
 import { drawChart, SAMPLES, trafficCharts } from "./chart.js";
 import { command } from "./dialogs.js";
+import { drainRecords } from "./drains.js";
 import { domains, drawRacks } from "./racks.js";
 import { drawRisks, refreshRisks } from "./risks.js";
 
@@ -14,7 +15,8 @@ const GAP_MS = 4000; // Two statuses that are further apart are not joined by a 
 const HISTORY_MS = 10 * 60_000;
 const RATE_MS = 5000;
 
-let history = []; // since the login
+let history = JSON.parse(sessionStorage.history ?? "[]"); // since the login
+addEventListener("pagehide", () => login.exists() && (sessionStorage.history = JSON.stringify(history)));
 
 /** Returns the pause until the next status, which is shorter while the page shows copies that are moving. */
 export async function refreshStatus() {
@@ -39,12 +41,20 @@ export function clusterPage() {
     const doc = await api(`GET api/overview?${SAMPLES}`);
     charts.draw(doc.queue_totals ?? {}, doc.message_stats);
   };
-  return () => Promise.all([refreshRisks(), refreshTraffic()]);
+  const drains = drainRecords();
+  $("drains").replaceChildren(drains.element);
+  return () => Promise.all([refreshRisks(), refreshTraffic(), drains.refresh()]);
 }
+
+/** After a restart, queues are pending until their leaders have checked them, although none has to move. */
+const queuesToMove = ({ moves }) => moves.pending - (moves.unchecked ?? 0) + moves.running;
+
+/** To a user of AMQP, "settled" means acknowledged. The API keeps that word for the previous release's `drover roll`. */
+const reworded = (why) => why?.replace("queues that their leaders have not reported settled", "queues whose copies are yet to be checked");
 
 function draw(status) {
   const now = Date.now();
-  const planned = status.moves.pending + status.moves.running;
+  const planned = queuesToMove(status);
   // A large plan is committed in parts. The copies that a draining node is still meant to have are yet to be planned.
   const left = planned + sum(status.nodes, (n) => (n.state === "draining" ? n.desired : 0));
   history = [...history.filter((s) => now - s.at < HISTORY_MS), { at: now, left, moved: left ? Math.max(0, status.moves.total - planned) : 0, p99: status.confirm_p99_ms }];
@@ -84,7 +94,7 @@ function drawHeader(status) {
   if (status.health === "critical") setHealth("bad", `Critical: ${worst}`);
   else if (status.health === "degraded") setHealth("busy", `Degraded: ${worst}`);
   else if (draining) setHealth("busy", `Draining ${count(draining, "node")}`);
-  else if (!status.converged) setHealth("busy", "Moving copies");
+  else if (!status.converged) setHealth("busy", queuesToMove(status) ? "Moving copies" : "Checking copies");
   else setHealth("good", "Converged");
 
   const { paused, bytes_per_second_limit: limit } = status.moves;
@@ -113,7 +123,7 @@ function drawFigures(status, left) {
     figure("Messages held", number(totals.messages_ready + totals.messages_unacknowledged),
       totals.queues_uncounted ? `without ${count(totals.queues_uncounted, "queue")} not counted` : count(totals.consumers, "consumer")),
     left ? figure("Queues moved", `${Math.floor((100 * moved) / (moved + left))}%`, `${number(left)} left, ${size(moves.bytes_left)}`, "busy")
-         : figure("Queues moved", "–", status.waiting?.[0] ?? "nothing to move"),
+         : figure("Queues moved", "–", reworded(status.waiting?.[0]) ?? "nothing to move"),
     figure("Queues moved a second", left ? number(rate) : "–", left ? ending : "at rest"),
     figure("Confirm p99", status.confirm_p99_ms ? `${status.confirm_p99_ms.toFixed(1)} ms` : "–", count(sum(nodes, (n) => n.clients), "client")));
 }

@@ -65,6 +65,8 @@ export const count = (n, one, many = one + "s") => `${number(n)} ${n === 1 ? one
 export const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
 /** @type {(unixMs: number) => string} */
 export const clock = (unixMs) => new Date(unixMs).toLocaleTimeString();
+/** @type {(unixMs: number) => string} Leaves out the date of today. */
+export const moment = (unixMs) => (new Date(unixMs).toDateString() === new Date().toDateString() ? clock(unixMs) : new Date(unixMs).toLocaleString());
 export const byName = new Intl.Collator("en", { numeric: true }).compare;
 
 export function size(bytes) {

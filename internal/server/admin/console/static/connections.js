@@ -1,7 +1,7 @@
 // The AMQP connections of all nodes.
 
 import { call } from "./api.js";
-import { $, button, duration, h, inVHost, named, number, spelled } from "./common.js";
+import { $, button, duration, h, inVHost, named, number, rate, spelled } from "./common.js";
 import { form } from "./dialogs.js";
 import { list, pagesOf, wrapped } from "./list.js";
 
@@ -16,13 +16,15 @@ export function connectionsPage(parent) {
     }, { vhost }, "search"),
     columns: [
       ["Connection", (c) => c.name, "name"],
-      ["Client", (c) => wrapped(c.user_provided_name ?? h("span.quiet", c.client_properties?.product)), "user_provided_name"],
+      ["Client", (c) => wrapped(c.user_provided_name ?? c.client_properties?.client_id ?? h("span.quiet", c.client_properties?.product)), "user_provided_name"],
       ["User", (c) => c.user, "user"],
       ["Vhost", (c) => c.vhost, "vhost"],
       ["Node", (c) => c.node, "node"],
       ["State", (c) => h(`span.pill.${c.state === "blocked" ? "bad" : "good"}`, { title: c.blocked_reason ?? "" }, c.state), "state"],
       ["TLS", (c) => (c.ssl ? "yes" : "no")],
       ["#Channels", (c) => number(c.channels), "channels"],
+      ["#In/s", (c) => rate(c.message_stats?.publish_details.rate ?? 0)],
+      ["#Out/s", (c) => rate(c.message_stats?.deliver_get_details.rate ?? 0)],
       ["#Opened", (c) => `${duration(Math.max(0, Date.now() - c.connected_at) / 1000)} ago`, "connected_at"],
       ["#", (c) => button("manage", "Close…", () => closeConnection(c.name))],
     ],

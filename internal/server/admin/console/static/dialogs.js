@@ -1,7 +1,7 @@
 // What opens over the page: a drain's preview, a queue's explanation, a confirmation, a form.
 
 import { api, call } from "./api.js";
-import { $, button, byName, byRack, clock, count, duration, failure, h, number, rackName, size, sum, table } from "./common.js";
+import { $, button, byName, byRack, clock, count, duration, failure, h, number, placed, rackName, size, spelled, sum, table } from "./common.js";
 import { Verbatim } from "./json.js";
 
 const dialog = $("dialog");
@@ -89,13 +89,13 @@ export function form(title, fields, action, submit) {
 }
 
 function input({ options, json, lines, ...properties }) {
-  if (options) return Object.assign(h("select", options.map((option) => h("option", { value: option }, option))), properties);
+  if (options) return Object.assign(h("select", options.map((option) => h("option", { value: option }, spelled(option)))), properties);
   if (json || lines) return h("textarea", { rows: lines ?? 3, spellcheck: false, ...properties });
   return h("input", { type: "text", autocomplete: "off", ...properties });
 }
 
 function valueOf({ label, json, mustBe }, text) {
-  if (mustBe !== undefined && text !== mustBe) throw new Error(`To go ahead, type ${mustBe}.`);
+  if (mustBe !== undefined && text !== mustBe && text !== spelled(mustBe)) throw new Error(`To go ahead, type ${spelled(mustBe)}.`);
   try {
     if (json) JSON.parse(text.trim() || "{}");
   } catch (cause) {
@@ -104,8 +104,8 @@ function valueOf({ label, json, mustBe }, text) {
   return json ? new Verbatim(text.trim() || "{}") : text;
 }
 
-/** The field of a form that destroys messages. */
-export const typeToConfirm = (name) => ({ name: "confirm", label: "To confirm, type its name", mustBe: name });
+/** The field of a form that destroys messages. It takes a name as it is shown, since some cannot be typed. */
+export const typeToConfirm = (name) => ({ name: "confirm", label: `To confirm, type its name${spelled(name) === name ? "" : ` as ${spelled(name)}`}`, mustBe: name });
 
 /** The field of a form that makes something. It offers the vhosts in the header. */
 export function vhostField(value = $("vhost").value) {
@@ -164,23 +164,24 @@ export function blocker(b) {
 
 /** The metadata group, which has no vhost, cannot be explained. */
 export function queueLink({ vhost, name }) {
-  return vhost ? h("button.link", { title: `In vhost ${vhost}`, onclick: () => explain(vhost, name) }, name) : h("span", name);
+  return vhost ? h("button.link", { title: `In vhost ${spelled(vhost)}`, onclick: () => explain(vhost, name) }, spelled(name)) : h("span", name);
 }
 
-/** Shows a queue's nodes, marking those that are leaving and those that are still to vote. */
+/** Shows a queue's nodes, marking those that are down, those that are leaving and those that are still to vote. */
 export function members(q) {
   return [...new Set([...q.voters, ...q.learners, ...q.desired])].map((node) => {
-    const [tone, title] = !q.desired.includes(node) ? ["draining", "leaving"] : q.voters.includes(node) ? ["", "voter"] : ["gaining", "joining"];
+    const [tone, title] = q.down?.includes(node) ? ["down", "down"] : !q.desired.includes(node) ? ["draining", "leaving"] : q.voters.includes(node) ? ["", "voter"] : ["gaining", "joining"];
     return h(`span.member.${tone}.${node === q.leader ? "leader" : ""}`, { title }, node);
   });
 }
 
 export function explain(vhost, name) {
-  openFor(name, api(`GET v1/explain?${new URLSearchParams({ vhost, queue: name })}`), ({ queue, copies, next, recent }) => open(name, [
+  const title = placed({ vhost, name });
+  openFor(title, api(`GET v1/explain?${new URLSearchParams({ vhost, queue: name })}`), ({ queue, copies, next, recent }) => open(title, [
     h("p", h(`span.pill.${queue.state}`, queue.state), " ", members(queue), " ", queue.reason),
     next && h("p", h("b", "Next: "), next),
     table(["Node", "Rack", "Role", "Desired", "#Term", "#Last entry", "#Lag"], copies.map((c) => [
-      c.node, rackName(c), c.role, c.desired ? "yes" : "no", ...(c.answered ? [c.term, c.last_index, c.lag].map(number) : ["", "", "no answer"]),
+      c.down ? h("span.member.down", c.node) : c.node, rackName(c), c.role, c.desired ? "yes" : "no", ...(c.answered ? [c.term, c.last_index, c.lag].map(number) : ["", "", c.down ? "node is down" : "no answer"]),
     ])),
     recent.length > 0 && table(["Recently", ""], recent.map((e) => [clock(Date.parse(e.time)), e.text])),
   ]));

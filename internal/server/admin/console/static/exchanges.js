@@ -1,7 +1,7 @@
 // The list of exchanges, and publishing.
 
 import { IF_NEW } from "./api.js";
-import { button, inVHost, named, pairs, placed } from "./common.js";
+import { button, inVHost, named, number, pairs, placed, rate } from "./common.js";
 import { argumentsField, form, vhostField } from "./dialogs.js";
 import { stringify } from "./json.js";
 import { list, listsPage, pagesOf, wrapped } from "./list.js";
@@ -16,6 +16,8 @@ export function exchangesPage(parent) {
       ["Exchange", (x) => wrapped(x.name || "(default)")],
       ["Vhost", (x) => x.vhost],
       ["Type", (x) => [x.type, x.internal && ", internal", x.auto_delete && ", auto-delete"]],
+      ["#In/s", (x) => rate(x.message_stats?.publish_in_details.rate ?? 0)],
+      ["#Dropped unroutable", (x) => number(x.message_stats?.drop_unroutable ?? 0)],
       ["Arguments", (x) => wrapped(pairs(x.arguments))],
       ["#", (x) => [
         x.name && button("", "Bindings…", () => showBindingsOf(x)),
@@ -41,7 +43,7 @@ function remove(x) {
 }
 
 export function publish(vhost, exchange, key) {
-  form(`Publish to ${exchange || "the default exchange"}`, [
+  form(`Publish to ${placed({ vhost, name: exchange || "the default exchange" })}`, [
     { name: "routing_key", label: "Routing key", value: key },
     { name: "payload", label: "Body", lines: 6, autofocus: key !== "" },
     { name: "payload_encoding", label: "Encoding: base64 is for a binary body", options: ["string", "base64"] },

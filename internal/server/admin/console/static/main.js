@@ -3,9 +3,11 @@
 import { accessPage } from "./access.js";
 import { pageAge, statusAge } from "./age.js";
 import { api, login } from "./api.js";
+import { busiestPage } from "./busiest.js";
 import { $, failure, h, show, spelled } from "./common.js";
 import { clusterPage, refreshStatus } from "./cluster.js";
 import { connectionsPage } from "./connections.js";
+import { dropsPage } from "./drops.js";
 import { exchangesPage } from "./exchanges.js";
 import { policiesPage } from "./policies.js";
 import { queuePage } from "./queue.js";
@@ -19,7 +21,7 @@ const REST_FACTOR = 10; // a slow answer comes from a large or busy cluster, whi
 // the user has just opened or changed something, and may otherwise leave out what seldom changes.
 const PAGES = {
   cluster: clusterPage, queues: queuesPage, queue: queuePage, exchanges: exchangesPage,
-  connections: connectionsPage, policies: policiesPage, access: accessPage,
+  connections: connectionsPage, drops: dropsPage, busiest: busiestPage, policies: policiesPage, access: accessPage,
 };
 
 let may = {};
@@ -83,7 +85,12 @@ async function enter() {
 
   addEventListener("refused", () => login.exists() && logOut()); // The password has changed, the user is gone, or the token has expired.
   addEventListener("changed", () => Promise.all([refresh(true), listVHosts()]));
-  onhashchange = $("vhost").onchange = openPage;
+  if (sessionStorage.vhost) $("vhost").append(h("option", { value: sessionStorage.vhost, selected: true }, spelled(sessionStorage.vhost)));
+  onhashchange = openPage;
+  $("vhost").onchange = () => {
+    sessionStorage.vhost = $("vhost").value; // for a reload
+    openPage();
+  };
   openPage();
   listVHosts();
   if (may.monitor) {

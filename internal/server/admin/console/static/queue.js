@@ -5,6 +5,7 @@ import { button, byName, card, clock, count, failure, figure, h, named, number, 
 import { SAMPLES, trafficCharts } from "./chart.js";
 import { closeConnection } from "./connections.js";
 import { argumentsField, explain, form, typeToConfirm } from "./dialogs.js";
+import { dropTable } from "./drops.js";
 import { publish } from "./exchanges.js";
 import { readable } from "./json.js";
 import { wrapped } from "./list.js";
@@ -21,13 +22,13 @@ const delayedExchange = (queue) => queue.match(/^amq\.delayed\.(.+)/s)?.[1];
 export function queuePage(parent, { vhost = "/", name = "" }) {
   const at = () => named`api/queues/${vhost}/${name}`;
   const [figures, messages, consumers, bindings, settings] = [h("section.figures"), h("div"), h("div.scroll"), h("div.scroll"), h("div.scroll")];
-  const charts = trafficCharts(), bindingsAsOf = h("span.quiet");
+  const charts = trafficCharts(), bindingsAsOf = h("span.quiet"), drops = h("div.scroll");
   let bindingsListedAt = 0;
   const howMany = h("select", { ariaLabel: "How many messages" }, ["10", "100", "1000"].map((n) => h("option", { value: n }, `the first ${n}`)));
 
   const actions = delayedExchange(name) ? [] : [
     button("manage", "Publish…", () => publish(vhost, "", name)),
-    button("manage", "Move dead letters back…", () => moveBack(at, name)),
+    button("manage", "Move dead letters back…", () => moveBack(at, vhost, name)),
     button("manage", "Purge…", () => purge(at, vhost, name)),
     button("manage", "Delete…", () => remove(at, vhost, name)),
   ];
@@ -43,10 +44,9 @@ export function queuePage(parent, { vhost = "/", name = "" }) {
     }
   }
 
-  parent.append(
-    h("div.title.heading", h("h2", spelled(name)), h("span.quiet", `in vhost ${spelled(vhost)}`), h("span.gap"),
-      button("monitor", "Copies…", () => explain(vhost, name)),
-      ...actions),
+  const tools = h("span.actions", button("monitor", "Copies…", () => explain(vhost, name)), actions);
+  const gone = h("p.notice.busy", { hidden: true }, "There is no such queue. It may have been deleted, or have expired.");
+  const details = h("div.parts",
     figures, charts.element,
     ...(delayedExchange(name) ? [] : [
       h("div.manage", card("Messages", [button("", "Look at", peek), howMany, h("span.quiet", "Looking changes neither their order nor their flags.")], messages)),
@@ -54,10 +54,23 @@ export function queuePage(parent, { vhost = "/", name = "" }) {
       card("Bindings", [button("manage", "Bind…", () => bind(vhost, name)), h("span.gap"), bindingsAsOf], bindings),
     ]),
     card("Settings", [], settings));
+  parent.append(
+    h("div.title.heading", h("h2", spelled(name)), h("span.quiet", `in vhost ${spelled(vhost)}`), h("span.gap"), tools),
+    gone, details, card("Left without an acknowledgement", [], drops));
+
+  async function refreshDrops() {
+    const doc = await api(`GET v1/drops?${new URLSearchParams({ vhost, name })}`).catch((error) => error);
+    show(drops, doc instanceof Error ? h("p.quiet", doc.message) : dropTable({ ...doc, drops: doc.drops.filter((d) => d.kind === "queue") }));
+  }
 
   return async (whole) => {
     if (whole) messages.replaceChildren(); // They may be gone.
-    const { doc: q, leftOut } = await call(`GET ${at()}?${SAMPLES}`);
+    const asking = call(`GET ${at()}?${SAMPLES}`).catch((error) => (error.status === 404 ? {} : Promise.reject(error)));
+    refreshDrops();
+    const { doc: q, leftOut } = await asking;
+    gone.hidden = Boolean(q);
+    details.hidden = tools.hidden = !q;
+    if (!q) return;
     show(figures, summary(q));
     charts.draw(q, q.message_stats);
     show(consumers, partial(leftOut), consumerTable(q));
@@ -160,7 +173,7 @@ function settingTable(q) {
 }
 
 function bind(vhost, name) {
-  form(`Bind ${name}`, [
+  form(`Bind ${placed({ vhost, name })}`, [
     { name: "source", label: "From exchange", required: true }, { name: "routing_key", label: "Routing key" }, argumentsField('{"x-match": "any"}'),
   ], "Bind", ({ source, ...body }, { send }) => send(named`POST api/bindings/${vhost}/e/${source}/q/${name}`, body));
 }

@@ -1,7 +1,7 @@
 // The queues that are blocked, or short of live copies.
 
 import { api } from "./api.js";
-import { $, count, h, number, show } from "./common.js";
+import { $, count, duration, h, number, show } from "./common.js";
 import { blocker, queueLink } from "./dialogs.js";
 
 const NAMES_MAX = 5;
@@ -14,7 +14,7 @@ let status;
 /** @type {Map<string, Listed | undefined>} by node that is down, or under "" those that are short of copies for another reason */
 let listed = new Map();
 
-/** @type {() => {name: string, desired: number, leaving: number}[]} */
+/** @type {() => {name: string, desired: number, leaving: number, state: string, lost?: boolean, maintenance?: boolean, repair_in_seconds?: number}[]} */
 const downNodes = () => status?.nodes.filter((/** @type {any} */ n) => !n.live && n.desired + n.leaving > 0) ?? [];
 
 /** Lists the queues that the latest status gives a reason to look for. */
@@ -49,13 +49,20 @@ const names = (found) => (found
   ? [...found.queues.map(queueLink), found.total > found.queues.length && h("span", `and ${number(found.total - found.queues.length)} more`)]
   : [h("span", "its queues have not been listed yet")]);
 
+/** @type {(node: ReturnType<typeof downNodes>[number]) => string} */
+function repair(node) {
+  if (node.repair_in_seconds !== undefined) return `whose repair starts in ${duration(node.repair_in_seconds)}`;
+  if (node.lost || node.state !== "active") return "whose copies are being replaced";
+  return node.maintenance ? "which is not repaired during maintenance" : "whose repair is held back";
+}
+
 function draw() {
   const down = downNodes(), risks = status.blockers.map(blocker);
   if (down.length) {
     risks.push(h("div.notice.busy",
       h("h3", `${count(down.reduce((copies, n) => copies + n.desired + n.leaving, 0), "copy is", "copies are")} on nodes that are down`),
       h("p", "Their queues can bear fewer further failures."),
-      down.slice(0, NODES_LISTED_MAX).map((n) => h("p.names.quiet", h("b", `${n.name}:`), names(listed.get(n.name)))),
+      down.slice(0, NODES_LISTED_MAX).map((n) => h("p.names.quiet", h("b", `${n.name}, ${repair(n)}:`), names(listed.get(n.name)))),
       down.length > NODES_LISTED_MAX && h("p.quiet", `and ${count(down.length - NODES_LISTED_MAX, "other node")}`)));
   } else if (listed.get("")?.total) {
     risks.push(h("div.notice.busy", h("h3", "Short of live copies"), h("p.names.quiet", names(listed.get("")))));

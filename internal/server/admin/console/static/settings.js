@@ -17,9 +17,10 @@ import { form, openFor } from "./dialogs.js";
  * @param {Setting} setting
  * @param {(doc: any) => object[]} fieldsOf
  * @param {(values: any, doc: any) => Record<string, unknown>} bodyOf
+ * @param {(values: any) => Promise<void>} [check] may refuse the values
  */
-export function editSetting(title, setting, fieldsOf, bodyOf = (values) => values) {
-  change(title, setting, { fieldsOf, bodyOf, action: "Save", method: "PUT", insist: "Replace that with mine" });
+export function editSetting(title, setting, fieldsOf, bodyOf = (values) => values, check) {
+  change(title, setting, { fieldsOf, bodyOf, check, action: "Save", method: "PUT", insist: "Replace that with mine" });
 }
 
 /**
@@ -37,11 +38,12 @@ export function deleteSetting(title, setting, action, consequence, then) {
 /**
  * @param {string} title
  * @param {Setting} setting
- * @param {{fieldsOf: Function, bodyOf: Function, action: string, method: string, insist: string, then?: () => void}} how
+ * @param {{fieldsOf: Function, bodyOf: Function, check?: Function, action: string, method: string, insist: string, then?: () => void}} how
  */
-function change(title, { path, target = path, describe }, { fieldsOf, bodyOf, action, method, insist, then }) {
+function change(title, { path, target = path, describe }, { fieldsOf, bodyOf, check, action, method, insist, then }) {
   const read = async () => call(`GET ${path()}`);
   openFor(title, read(), ({ doc, etag }) => form(title, fieldsOf(doc), action, async (values, { send }) => {
+    await check?.(values);
     try {
       await send(`${method} ${target()}`, bodyOf(values, doc), { headers: { "If-Match": etag ?? "" } });
       then?.();

@@ -13,8 +13,8 @@ import (
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
 
-// traffic is what a queue, a vhost or the cluster holds, and how fast that changes.
-type traffic struct {
+// A flow is what a queue, a vhost or the cluster holds, and how fast that changes.
+type flow struct {
 	// Both are left out unless every queue's are known, as RabbitMQ does.
 	*Lengths
 	Stats *messageStats `json:"message_stats,omitempty"`
@@ -37,6 +37,7 @@ type messageStats struct {
 	DeliverGet        uint64 `json:"deliver_get"`
 	DeliverGetDetails rate   `json:"deliver_get_details"`
 	*Tally
+	*Routing // not for a queue
 }
 
 // Tally is what queues count of their deliveries.
@@ -70,13 +71,13 @@ type reading struct {
 
 func sumOf(q meta.QueueStatus) meta.Sum { return meta.RankOf(q).Sum() }
 
-// newTraffic takes the readings, if any, that are to be the samples of lengths and of rates.
-func newTraffic(now meta.Sum, ofLengths, ofRates []reading) traffic {
+// newFlow takes the readings, if any, that are to be the samples of lengths and of rates.
+func newFlow(now meta.Sum, ofLengths, ofRates []reading) flow {
 	if now.Partial {
-		return traffic{}
+		return flow{}
 	}
 	s := now.Stats
-	return traffic{
+	return flow{
 		&Lengths{
 			s.Ready + s.Unacked, s.Ready, s.Unacked, s.Dead,
 			newRate(now, ofLengths, func(s meta.Sum) (int64, float64) { return int64(s.Stats.Ready + s.Stats.Unacked), s.Growth() }),
@@ -90,6 +91,7 @@ func newTraffic(now meta.Sum, ofLengths, ofRates []reading) traffic {
 				s.Extra.Acks, newRate(now, ofRates, func(s meta.Sum) (int64, float64) { return int64(s.Stats.Extra.Acks), s.TallyRates.Ack }),
 				s.Extra.Redeliveries, newRate(now, ofRates, func(s meta.Sum) (int64, float64) { return int64(s.Stats.Extra.Redeliveries), s.TallyRates.Redeliver }),
 			},
+			nil,
 		},
 	}
 }
@@ -113,25 +115,25 @@ func newRate(now meta.Sum, readings []reading, measure func(meta.Sum) (value int
 
 // sampled returns the traffic of one subject, with the samples that the request asks for.
 // The subject is any value that names that queue, or that set of vhosts, and nothing else.
-func (a *API) sampled(r *http.Request, subject any, now meta.Sum) (traffic, error) {
+func (a *API) sampled(r *http.Request, subject any, now meta.Sum) (flow, error) {
 	ofLengths, lengthsErr := readWindow(r, "lengths")
 	ofRates, ratesErr := readWindow(r, "msg_rates")
 	if err := cmp.Or(lengthsErr, ratesErr); err != nil || now.Partial || ofLengths.age == 0 && ofRates.age == 0 {
-		return newTraffic(now, nil, nil), err
+		return newFlow(now, nil, nil), err
 	}
 	readings := a.history.add(subject, reading{time.Now(), now})
-	return newTraffic(now, ofLengths.pick(readings), ofRates.pick(readings)), nil
+	return newFlow(now, ofLengths.pick(readings), ofRates.pick(readings)), nil
 }
 
 // sampledOnce is sampled for the items of a list, which are too many to keep histories of.
 // If samples are asked for, each item has one, which is of the present.
-func (a *API) sampledOnce(r *http.Request) (func(meta.Sum) traffic, error) {
+func (a *API) sampledOnce(r *http.Request) (func(meta.Sum) flow, error) {
 	ofLengths, lengthsErr := readWindow(r, "lengths")
 	ofRates, ratesErr := readWindow(r, "msg_rates")
 	at := time.Now()
-	return func(now meta.Sum) traffic {
+	return func(now meta.Sum) flow {
 		readings := []reading{{at, now}}
-		return newTraffic(now, ofLengths.pick(readings), ofRates.pick(readings))
+		return newFlow(now, ofLengths.pick(readings), ofRates.pick(readings))
 	}, cmp.Or(lengthsErr, ratesErr)
 }
 

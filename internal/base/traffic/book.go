@@ -1,0 +1,184 @@
+package traffic
+
+import (
+	"log/slog"
+	"strings"
+	"time"
+)
+
+// A Clock is that of a loop.
+type Clock interface {
+	Now() time.Duration
+	Wall() time.Time
+}
+
+// A Book has the counts of one cell.
+type Book struct {
+	Exits Exits
+
+	clock                    Clock
+	windows                  windows
+	totals                   [Counts]uint64
+	vhosts, users, exchanges table
+	// lostThrough is when the cell started, or last saw another leave the cluster with its counts.
+	lostThrough time.Time
+}
+
+// NewBook returns an empty book. Tick must be called at least once a second.
+func NewBook(clock Clock, log *slog.Logger) *Book {
+	b := &Book{clock: clock, lostThrough: clock.Wall(), windows: windows{start: clock.Now(), previousStart: clock.Now()}}
+	b.Exits = newExits(clock, log)
+	return b
+}
+
+// Tick moves the rates' windows on.
+func (b *Book) Tick() { b.windows.advance(b.clock.Now()) }
+
+// NoteDeparture says that a node has left the cluster, so that sums lack what it had counted.
+func (b *Book) NoteDeparture() { b.lostThrough = b.clock.Wall() }
+
+// Totals are a cell's counts since it started. They never fall, whatever its tables forget.
+type Totals struct {
+	Clients [Counts]uint64
+	Exits   [Reasons][Fates]uint64
+}
+
+// Add adds those of another cell.
+func (t *Totals) Add(other *Totals) {
+	for c := range Counts {
+		t.Clients[c] += other.Clients[c]
+	}
+	for why := range Reasons {
+		for f := range Fates {
+			t.Exits[why][f] += other.Exits[why][f]
+		}
+	}
+}
+
+// Totals returns those of the cell.
+func (b *Book) Totals() Totals { return Totals{b.totals, b.Exits.totals} }
+
+// Read returns the figures of a connection or a channel.
+func (b *Book) Read(m *Meter) Figures { return m.read(&b.windows, b.clock.Now()) }
+
+func (b *Book) newMeter() Meter { return Meter{window: b.windows.number, bornAt: b.clock.Now()} }
+
+// A Name is that of a user or an exchange in a vhost. A vhost's own has no Name.
+type Name struct{ VHost, Name string }
+
+// tableSize is how many meters a table may have before it forgets the idle ones.
+const tableSize = 4096
+
+// A table has the meters of vhosts, of users or of exchanges.
+type table struct {
+	meters     map[Name]*namedMeter
+	sweepAbove int
+	// forgotAt is when it last dropped some meters.
+	forgotAt time.Time
+}
+
+type namedMeter struct {
+	Meter
+	name Name
+	// client is the latest to have used it.
+	client *Client
+}
+
+// find may be given strings that are valid only during the call.
+func (t *table) find(b *Book, name Name) *namedMeter {
+	if m := t.meters[name]; m != nil {
+		return m
+	}
+	if len(t.meters) >= max(t.sweepAbove, tableSize) {
+		t.sweep(b)
+	}
+	if t.meters == nil {
+		t.meters = map[Name]*namedMeter{}
+	}
+	m := &namedMeter{Meter: b.newMeter(), name: Name{name.VHost, strings.Clone(name.Name)}}
+	t.meters[m.name] = m
+	return m
+}
+
+func (t *table) sweep(b *Book) {
+	for name, m := range t.meters {
+		if m.isIdle(&b.windows) {
+			m.isGone, t.forgotAt = true, b.clock.Wall()
+			delete(t.meters, name)
+		}
+	}
+	t.sweepAbove = 2 * len(t.meters)
+}
+
+// A Client says who a connection is. It is not changed once the connection has done something.
+type Client struct {
+	User string `json:"user"`
+	// Connection is its name in the API, which has its address. It is empty for the HTTP API and for Drover's own work.
+	Connection string `json:"connection,omitempty"`
+	// GivenName is its connection_name, container ID or client ID.
+	GivenName string `json:"user_provided_name,omitempty"`
+}
+
+// An Account counts for one connection, and for its user and its vhost.
+type Account struct {
+	Meter
+	Client      *Client
+	book        *Book
+	user, vhost *namedMeter
+}
+
+// Open starts the account of a new connection.
+func (a *Account) Open(b *Book, vhost, user string) {
+	*a = Account{Meter: b.newMeter(), Client: &Client{User: user}, book: b}
+	a.user, a.vhost = b.users.find(b, Name{vhost, user}), b.vhosts.find(b, Name{VHost: vhost})
+}
+
+// Add counts some events.
+func (a *Account) Add(c Count, n uint64) {
+	b := a.book
+	if a.user.isGone || a.vhost.isGone {
+		a.user, a.vhost = b.users.find(b, a.user.name), b.vhosts.find(b, a.vhost.name)
+	}
+	window := b.windows.number
+	a.add(window, c, n)
+	a.user.add(window, c, n)
+	a.vhost.add(window, c, n)
+	b.totals[c] += n
+	if a.user.client != a.Client {
+		a.user.client = a.Client
+	}
+}
+
+// A ChannelAccount counts for one channel, and for its connection's Account.
+type ChannelAccount struct {
+	Meter
+	conn *Account
+	// exchange is the last that it has published to. Most channels use one.
+	exchange *namedMeter
+}
+
+// Open starts the account of a new channel.
+func (a *ChannelAccount) Open(conn *Account) {
+	*a = ChannelAccount{Meter: conn.book.newMeter(), conn: conn}
+}
+
+// Add counts some events.
+func (a *ChannelAccount) Add(c Count, n uint64) {
+	a.add(a.conn.book.windows.number, c, n)
+	a.conn.Add(c, n)
+}
+
+// AddForExchange counts a message that an exchange has taken, and what became of it.
+func (a *ChannelAccount) AddForExchange(exchange string, bodyBytes int, outcome Count) {
+	b, x := a.conn.book, a.exchange
+	if x == nil || x.isGone || x.name.Name != exchange {
+		x = b.exchanges.find(b, Name{a.conn.vhost.name.VHost, exchange})
+		a.exchange = x
+	}
+	x.add(b.windows.number, Publishes, 1)
+	x.totals[PublishedBytes] += uint64(bodyBytes)
+	x.totals[outcome]++
+	if x.client != a.conn.Client {
+		x.client = a.conn.Client
+	}
+}

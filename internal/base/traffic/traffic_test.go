@@ -1,0 +1,132 @@
+package traffic
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"math"
+	"strings"
+	"testing"
+	"time"
+)
+
+type clock struct{ now time.Duration }
+
+func (c *clock) Now() time.Duration { return c.now }
+func (c *clock) Wall() time.Time    { return time.Unix(1e9, 0).Add(c.now) }
+
+// run lets some seconds pass, and calls each ten times a second.
+func (c *clock) run(b *Book, seconds int, each func()) {
+	for range 10 * seconds {
+		each()
+		c.now += 100 * time.Millisecond
+		b.Tick()
+	}
+}
+
+func connect(b *Book, user string) *Account {
+	a := new(Account)
+	a.Open(b, "/", user)
+	return a
+}
+
+func TestARateFollowsTheLastFewSeconds(t *testing.T) {
+	c := new(clock)
+	b := NewBook(c, nil)
+	c.run(b, 7, func() {})
+	a := connect(b, "ann")
+	for _, step := range []struct {
+		seconds int
+		each    uint64
+		want    float64
+	}{{2, 10, 100}, {9, 10, 100}, {10, 50, 500}, {10, 0, 0}, {600, 0, 0}, {10, 1, 10}} {
+		c.run(b, step.seconds, func() {
+			if step.each > 0 {
+				a.Add(Publishes, step.each)
+			}
+		})
+		if got := b.Read(&a.Meter).Rates[Publishes]; math.Abs(got-step.want) > 0.01 {
+			t.Errorf("at %v the rate is %v, want %v", c.now, got, step.want)
+		}
+	}
+	if got := b.Read(&a.Meter).Totals[Publishes]; got != 6200 {
+		t.Errorf("the total is %d", got)
+	}
+}
+
+func TestIdleUsersAreForgottenAndTheAnswerSaysSo(t *testing.T) {
+	c := new(clock)
+	b := NewBook(c, nil)
+	quiet := connect(b, "quiet")
+	for i := range 20 * tableSize {
+		connect(b, fmt.Sprint(i)).Add(ConnectionsOpened, 1)
+		if i%100 == 0 {
+			c.run(b, 1, func() {})
+		}
+	}
+	quiet.Add(Publishes, 3)
+	a := b.Answer(Query{Subject: OfUsers, User: "quiet"})
+	if len(b.users.meters) > tableSize+1 || len(a.Rows) != 1 || a.Rows[0].Totals[Publishes] != 3 || a.SinceUnixMillis <= 1e12 {
+		t.Errorf("with %d meters, the answer is %+v", len(b.users.meters), a)
+	}
+}
+
+func TestExitsAreBoundedAndTheirTotalsAreNot(t *testing.T) {
+	c, log := new(clock), new(bytes.Buffer)
+	b := NewBook(c, slog.New(slog.NewTextHandler(log, nil)))
+	for i := range ExitsMax + 10 {
+		c.now += time.Millisecond
+		b.Exits.Note(Outlet{VHost: "/", Name: fmt.Sprint(i), Reason: Expired}, Dropped, 2)
+	}
+	a := b.Answer(Query{})
+	if len(a.Exits) != ExitsMax || a.SinceUnixMillis != 1e12+10 || b.Totals().Exits[Expired][Dropped] != 2*(ExitsMax+10) {
+		t.Errorf("there are %d exits since %d, and the totals are %v", len(a.Exits), a.SinceUnixMillis, b.Totals().Exits[Expired])
+	}
+	if lines := strings.Count(log.String(), "reason=expired"); lines != logBurst {
+		t.Errorf("the log has %d lines", lines)
+	}
+}
+
+func TestASumIsWholeThoughACellRanksItsPartLow(t *testing.T) {
+	c := new(clock)
+	books := []*Book{NewBook(c, nil), NewBook(c, nil)}
+	connect(books[0], "loud").Add(Publishes, 5000)
+	connect(books[1], "loud").Add(Publishes, 1)
+	books[1].Exits.Note(Outlet{Name: "q", Reason: Rejected}, Dropped, 1)
+	for i := range 300 {
+		c.now += time.Millisecond
+		connect(books[1], fmt.Sprint(i)).Add(Publishes, 2)
+		books[1].Exits.Note(Outlet{Name: fmt.Sprint(i), Reason: Expired}, Dropped, 1)
+	}
+	c.now += time.Millisecond
+	books[0].Exits.Note(Outlet{Name: "q", Reason: Rejected}, Dropped, 6)
+	books[1].Exits.NoteClient(Outlet{Name: "empty", Reason: Purged}, &Client{User: "ann"})
+	ask := func(q Query) ([]Answer, error) { return []Answer{books[0].Answer(q), books[1].Answer(q)}, nil }
+
+	if a, _ := Gather(Query{Subject: OfUsers, Measure: Everything, Limit: 1}, ask); len(a.Rows) != 1 || a.Rows[0].Totals[Publishes] != 5001 || !a.IsCut {
+		t.Errorf("the busiest is %+v", a)
+	}
+	if a, _ := Gather(Query{Limit: 1}, ask); len(a.Exits) != 1 || a.Exits[0].Messages[Dropped] != 7 {
+		t.Errorf("the latest exit is %+v", a)
+	}
+}
+
+// BenchmarkAMessage counts one from its publish to its ack, on one of 4,000 connections that have a user each.
+func BenchmarkAMessage(bench *testing.B) {
+	b := NewBook(new(clock), nil)
+	channels := make([]*ChannelAccount, 4000)
+	for i := range channels {
+		channels[i] = new(ChannelAccount)
+		channels[i].Open(connect(b, fmt.Sprint(i)))
+	}
+	for i := 0; bench.Loop(); i++ {
+		in, out := channels[i*7919%len(channels)], channels[i*104729%len(channels)]
+		in.Add(Publishes, 1)
+		in.Add(PublishedBytes, 100)
+		in.AddForExchange("orders", 100, Routed)
+		in.Add(Confirms, 1)
+		out.Add(Deliveries, 1)
+		out.Add(DeliveredBytes, 100)
+		out.Add(Acks, 1)
+	}
+}

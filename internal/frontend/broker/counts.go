@@ -1,0 +1,139 @@
+package broker
+
+import (
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/traffic"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/form"
+	"github.com/drover-mq/drover/internal/frontend/publisher"
+	"github.com/drover-mq/drover/internal/queue"
+)
+
+// Traffic returns the counts of this node's clients.
+func (b *Broker) Traffic() *traffic.Book { return b.opts.Traffic }
+
+// Introduce says who the connection is, for lists of drops and of busy clients. It counts as the opening of a connection.
+func (c *Conn) Introduce(name, givenName string) {
+	c.account.Client = &traffic.Client{User: c.user, Connection: name, GivenName: givenName}
+	c.account.Add(traffic.ConnectionsOpened, 1)
+}
+
+// Traffic returns the connection's figures, with those of the channels that it has closed.
+func (c *Conn) Traffic() (traffic.Figures, *traffic.Client) {
+	return c.b.opts.Traffic.Read(&c.account.Meter), c.account.Client
+}
+
+// Traffic returns the channel's figures.
+func (ch *Channel) Traffic() traffic.Figures { return ch.b.opts.Traffic.Read(&ch.counts.Meter) }
+
+// counts is the part of a channel that counts what its client does.
+type counts struct {
+	traffic.ChannelAccount
+	conn *Conn
+	// gotFrom is the queue of the last basic.get.
+	gotFrom struct {
+		group ident.Group
+		name  string
+	}
+}
+
+func (n *counts) open(c *Conn) {
+	n.conn = c
+	n.Open(&c.account)
+	if c.account.Client.Connection != "" {
+		n.Add(traffic.ChannelsOpened, 1)
+	}
+}
+
+// published counts a message as it arrives.
+func (n *counts) published(m amqp.Message) {
+	n.Add(traffic.Publishes, 1)
+	n.Add(traffic.PublishedBytes, uint64(len(m.Body())))
+}
+
+// answered counts what became of a message that the channel has accepted.
+func (n *counts) answered(msg *publisher.Message, f publisher.Fate) {
+	if msg.Payload == nil {
+		return
+	}
+	exchange, _, _, body := msg.Payload.Parts()
+	switch {
+	case f == publisher.Saved && msg.Terms.Options&queue.IsResult != 0:
+		return // A transaction has sent it twice: to ask its queues, and now to store it.
+	case f == publisher.Saved:
+		n.AddForExchange(form.View(exchange), len(body), traffic.Routed)
+	case f == publisher.Unroutable:
+		outcome, fate := traffic.DroppedUnroutable, traffic.Dropped
+		if msg.Mandatory {
+			outcome, fate = traffic.ReturnedUnroutable, traffic.Refused
+		}
+		n.Add(outcome, 1)
+		n.AddForExchange(form.View(exchange), len(body), outcome)
+		n.noteExit(msg.Payload, traffic.Unroutable, fate)
+	case msg.WasRefused:
+		n.failed(msg.Payload)
+		return
+	case msg.Unconfirmed:
+		n.noteExit(msg.Payload, traffic.NotSaved, traffic.Dropped)
+		return
+	default:
+		n.noteExit(msg.Payload, traffic.NotSaved, traffic.Refused)
+		return
+	}
+	if !msg.Unconfirmed && !msg.Committing {
+		n.Add(traffic.Confirms, 1)
+	}
+}
+
+// failed counts a message that is an error, or that follows one.
+func (n *counts) failed(m amqp.Message) { n.noteExit(m, traffic.ChannelError, traffic.Refused) }
+
+func (n *counts) noteExit(m amqp.Message, why traffic.Reason, fate traffic.Fate) {
+	c := n.conn
+	outlet := traffic.Outlet{VHost: c.vhost, Name: form.View(m.Exchange()), User: c.user, Reason: why}
+	c.b.opts.Traffic.Exits.NotePublish(outlet, fate, c.account.Client, form.View(m.RoutingKey()))
+}
+
+func (n *counts) delivered(d *Delivery) {
+	n.Add(traffic.Deliveries, 1)
+	n.Add(traffic.DeliveredBytes, uint64(len(d.Message.Body())))
+	if d.Redelivered {
+		n.Add(traffic.Redeliveries, 1)
+	}
+}
+
+func (n *counts) got(q *meta.Queue, d *Delivery) {
+	n.gotFrom.group, n.gotFrom.name = q.Group, q.Name
+	n.delivered(d)
+}
+
+// settled counts a client's decision on one delivery.
+func (n *counts) settled(e *entry, o queue.Outcome) {
+	switch o {
+	case queue.Ack:
+		n.Add(traffic.Acks, 1)
+	case queue.Reject:
+		n.Add(traffic.Rejects, 1)
+		if e.consumer != nil {
+			n.blame(e.consumer.queue.Name, traffic.Rejected)
+		} else if e.delivery.Group() == n.gotFrom.group {
+			n.blame(n.gotFrom.name, traffic.Rejected)
+		}
+	default:
+		n.Add(traffic.Requeues, 1)
+	}
+}
+
+// blame names this client beside the queue's own count of the messages that it drops for that reason.
+func (n *counts) blame(queueName string, why traffic.Reason) {
+	c := n.conn
+	c.b.opts.Traffic.Exits.NoteClient(traffic.Outlet{VHost: c.vhost, Name: queueName, Reason: why}, c.account.Client)
+}
+
+// removed is blame for a purge or a delete that has worked.
+func (n *counts) removed(queueName string, why traffic.Reason, messages int) {
+	if messages > 0 {
+		n.blame(queueName, why)
+	}
+}

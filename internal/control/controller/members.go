@@ -84,10 +84,31 @@ func (tr *tracker) sendMembersPart() {
 // sendMembers returns its cost, in members.
 func (tr *tracker) sendMembers(n *node, id ident.Group) int {
 	const messageCost = 16
-	g, leads := new(meta.PlacementGroup), false
-	if known := tr.groups.Get(id); known != nil {
-		g, leads = tr.state.Queues.PlacementGroup(id), known.isLedBy(n.ID)
+	g, known := new(meta.PlacementGroup), tr.groups.Get(id)
+	if known != nil {
+		g = tr.state.Queues.PlacementGroup(id)
 	}
-	tr.publisher.sendMembers(n, &protocol.GroupMembers{Group: id, Record: g.Record, Packed: tr.state.Queues.PackMembers(id), Leads: leads})
+	packed := tr.state.Queues.PackMembers(id)
+	for _, to := range append(tr.takeFellowStarters(n, id), n) {
+		tr.publisher.sendMembers(to, &protocol.GroupMembers{Group: id, Record: g.Record, Packed: packed, Leads: known != nil && known.isLedBy(to.ID)})
+	}
 	return messageCost + g.Len()
+}
+
+// takeFellowStarters returns the other starting nodes that are owed a group, which they no longer are.
+// After a blackout all its holders wait, and to pack it is most of the cost.
+func (tr *tracker) takeFellowStarters(n *node, id ident.Group) (fellows []*node) {
+	known := tr.groups.Get(id)
+	if !n.knowsNoGroup || known == nil {
+		return nil
+	}
+	for _, other := range tr.owedNodes {
+		if other == n || !other.knowsNoGroup || !known.record.IsHeldBy(other.ID) {
+			continue
+		}
+		if i := slices.Index(other.owed, id); i >= 0 {
+			other.owed, fellows = slices.Delete(other.owed, i, i+1), append(fellows, other)
+		}
+	}
+	return fellows
 }

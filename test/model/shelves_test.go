@@ -36,6 +36,8 @@ var shelfExamples = []struct {
 		"s: append A C 0 late, wake A, propose A, append A C 1, campaign B, s: deliver A C, wake C, request-vote B C, append B A 1", ErrLost},
 	{"BoardSameTerm", ShelfScene{Lacks: BoardSameTerm, Scene: within(threeQuick, Budget{Campaigns: 2}), Begin: "s: form A"},
 		"campaign B, request-vote B C, s: append A C 0, s: campaign C, s: request-vote C A", ErrTwoLeaders},
+	{"BoardSameTerm, in the offer's own term", ShelfScene{Lacks: BoardSameTerm, Scene: within(threeQuick, Budget{Campaigns: 2}), ShelfBudget: ShelfBudget{Vacations: 1}, Begin: besideC},
+		"campaign C, s: campaign B, s: request-vote B A, wake A, s: vacate A, s: append B A 0, wake A, request-vote C A", ErrTwoLeaders},
 	{"BoardSound", ShelfScene{Lacks: BoardSound, Scene: within(threeQuick, Budget{Campaigns: 1}), Begin: besideC + ", copy-disk C, s: append A C 0 late, wake A, propose A, append A C 1, restore C"},
 		"s: deliver A C, s: campaign B, s: request-vote B C, s: append B C 1", ErrLost},
 	{"BoardUnerased", ShelfScene{

@@ -51,11 +51,11 @@ var shelfBugs = []bug{
 	},
 	{
 		name: "a seat replaces a copy with a longer log", caughtBy: replacing,
-		file: multiraft + "/boarding.go", old: " || r.LastIndex() > end.Index || r.LastTerm() > end.Term {\n\t\treturn false\n\t}\n\tif r.applied < end.Index {", new: " {\n\t\treturn false\n\t}\n\tif r.applied != end.Index {",
+		file: multiraft + "/boarding.go", old: " || r.LastIndex() > end.Index {\n\t\treturn false\n\t}\n\tif r.applied < end.Index {", new: " {\n\t\treturn false\n\t}\n\tif r.applied != end.Index {",
 	},
 	{
 		name: "a seat replaces a copy with a higher term", caughtBy: replacing,
-		file: multiraft + "/boarding.go", old: "r.hard.Term > term || ", new: "",
+		file: multiraft + "/boarding.go", old: "r.hard.Term > end.Term || ", new: "",
 	},
 	{
 		name: "copies board without their doubt", caughtBy: []catcher{{multiraft, "TestAShelfTakesTheDoubtOfTheCopiesThatItReplaces", `without their doubt`}},

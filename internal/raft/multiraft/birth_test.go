@@ -118,3 +118,21 @@ func TestAShelfTakesTheDoubtOfTheCopiesThatItReplaces(t *testing.T) {
 	}
 	h.agreeAll()
 }
+
+// The copy may have voted in the offer's term, of which the offer has no entry yet. The model boards no such copy.
+func TestACopyWhoseTermHasNoEntryInTheOfferKeepsItsVote(t *testing.T) {
+	h := newHerd(t, 1, 3, 1)
+	n, g := h.nodes[1], h.nodes[1].group()
+	st := seat.Seat{Group: g.id, Index: g.applied, Term: g.appliedTerm, Hash: g.lineage.hash}
+	table, err := seat.Decode(seat.Encode(seat.Tag{}, []seat.Seat{st}))
+	h.must(err)
+	o := &offered{envelope: envelope{to: g.replica, term: shelfTerm + 1}}
+	o.Snapshot, o.state = wal.Snapshot{Checkpoint: wal.Checkpoint{Index: shelfIndex, Term: shelfTerm}}, shelfState{table: table}
+	if !n.shelves.isBehind(o, 0) {
+		t.Error("a copy from before the election may not board")
+	}
+	g.node.RaiseTerm(st.Term + 1)
+	if g.process(); n.shelves.isBehind(o, 0) {
+		t.Error("a copy that may have voted in the offer's term may board")
+	}
+}

@@ -259,12 +259,13 @@ func (ss *Shelves) isAtStartOf(o *offered, i int) bool {
 }
 
 // isBehind reports whether a seat may replace this node's copy, as a snapshot would. The copy's log ends no later than the seat's, its term
-// is no higher, and the offer has all the bodies. That is how a member that was away catches up without waking anything.
+// is no higher than that of the seat's last entry, which so stands in for any vote, and the offer has all the bodies.
+// That is how a member that was away catches up without waking anything.
 func (ss *Shelves) isBehind(o *offered, i int) bool {
 	h, state := ss.host, o.state.(shelfState)
 	index, term, _ := state.table.Head(i)
 	id, off := state.table.Group(i), offset{Index: index, Term: term}
-	end, term := rejoin.EntryID{Index: off.index(o.Index), Term: off.term(o.Term)}, off.term(o.term)
+	end := rejoin.EntryID{Index: off.index(o.Index), Term: off.term(o.Term)}
 	if filed := state.table.Filed(); filed.Has(i) || !o.bringsBodies(i) {
 		return false
 	}
@@ -275,8 +276,8 @@ func (ss *Shelves) isBehind(o *offered, i int) bool {
 	if r == nil || r.replica != o.to || r.stopped() {
 		return false
 	}
-	if r.lead != nil && r.hard.Term < term {
-		r.raft().RaiseTerm(term)
+	if r.lead != nil && r.hard.Term < end.Term {
+		r.raft().RaiseTerm(end.Term)
 		r.touch()
 	}
 	if r.dirty {
@@ -287,7 +288,7 @@ func (ss *Shelves) isBehind(o *offered, i int) bool {
 	if !isBoarder || isBusy || h.evidence.disk.Diverged(id) || r.history.mayBeOfOther() || r.Salvages() > 0 {
 		return false
 	}
-	if r.hard.Term > term || r.LastIndex() > end.Index || r.LastTerm() > end.Term {
+	if r.hard.Term > end.Term || r.LastIndex() > end.Index {
 		return false
 	}
 	if r.applied < end.Index {

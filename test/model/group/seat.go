@@ -12,7 +12,7 @@ type ShelfRule uint32
 const (
 	// BoardSameLog: a copy boards only if its log ends no later than the offer's snapshot, by index and by term.
 	BoardSameLog ShelfRule = 1 << iota
-	// BoardSameTerm: and if its term is not above the offer's.
+	// BoardSameTerm: and if its term is not above that of the snapshot's last entry, since it forgets its vote.
 	BoardSameTerm
 	// BoardSound: the shelf takes the doubt on the copy, or on a node that has none.
 	BoardSound
@@ -99,7 +99,7 @@ func (m *ShelfModel) mayBoard(offer *message) bool {
 		return !m.keeps(BoardUnerased)
 	}
 	isAhead := r.log.length > end.index || r.log.last().term > end.term
-	return !r.diverged && (!isAhead || !m.keeps(BoardSameLog)) && (r.term <= offer.term || !m.keeps(BoardSameTerm))
+	return !r.diverged && (!isAhead || !m.keeps(BoardSameLog)) && (r.term <= end.term || !m.keeps(BoardSameTerm))
 }
 
 // create makes n's replica of a shelf from an offer. The offer may be old, and n may have had the shelf before.

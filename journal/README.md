@@ -107,6 +107,8 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [lean-sessions](lean-sessions.md) | the bytes of an idle session, the garbage of a message, turns in parts, and what a wide broadcast costs |
 | [convoys](convoys.md) | idle queues take the steps of a move in bulk; why a copy is a flat record only while it moves |
 | [lazy-starts](lazy-starts.md) | after a restart, copies start when they are needed; where a blackout spends its time |
+| [births](births.md) | new queues are born as seats; what bounds the import, the declares and the blackout of a million |
+| [crowds-at-the-metadata](crowds-at-the-metadata.md) | repeats and lists that fed on themselves |
 | [shelves-model](shelves-model.md) | the rules of shelves in the exhaustive model; three gaps in the first five |
 | [seats-in-tools](seats-in-tools.md) | what backups, `inspect` and the other tools got wrong about queues on shelves |
 | [idle-and-saturated](idle-and-saturated.md) | an idle node's cost was wake-ups and not scans; entries that grow while the loop lags |

@@ -56,7 +56,7 @@ Three runs of each scenario at `b36e4295`, on 32 cores, with imported queues and
 | `dense-power-cut` | until all queues in use confirm | 3 s | 2.24, 1.98, 2.23 s |
 | `dense-lose-node` | longest stall of a queue whose leader lives | 200 ms | **296**, 88, 85 ms |
 | `restart-in-mid-drain` | p99 of the worst 5 s, on the staying nodes | far below 450 ms | 22, 14.5, 22 ms, against 6.9, 5.5, 9.7 ms before the drain |
-| `million-power-cut` | until all queues in use confirm | 5 s | not measured: its set-up outlasted the time allowed |
+| `million-power-cut` | until all queues in use confirm | 5 s | not measured then; see [births](births.md#with-a-million) |
 
 What is left of the 5.3 s with 300,000 copies: about 2 s until the processes have replayed their logs, then the members of all groups, which come through the metadata's one leader, and an election's timer after each shelf has rejoined.
 

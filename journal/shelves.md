@@ -71,7 +71,7 @@ The changes for slow and absent members came from a run of a million queues on 5
 - **A shelf's leader was made to keep its term while it reaches nobody,** for a needed member whose round trips reach 10 s. The drain still had not ended after 54 s, so that was taken out.
 - **The model's author had found an unsafe step in merging, and that was overlooked** when shelves were switched on. An offer committed an old shelf's entry for seats that it did not name. No storm had shown it.
 - **Work that feeds on itself was not found.** With a restart, a crash, a pause, a cut or two crashes in mid-drain, at most 6% of the copies woke, and each drain ended within about a second of the fault's end.
-  The exception is a member that was away while shelves formed: it wakes all of those queues when it returns.
+  The exception is a member that was away while shelves formed: it woke all of those queues when it returned, until [births](births.md#a-member-that-was-away).
 
 ## What stands in the way
 

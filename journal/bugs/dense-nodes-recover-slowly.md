@@ -23,7 +23,7 @@ Every copy asks the others how far they are, and every queue holds an election. 
 ## Fix
 
 In part. Copies [start when they are needed](../lazy-starts.md), and idle ones rejoin by the shelf. In that scenario all queues in use now confirm after 2.0 to 2.2 s, on 32 cores.
-The other copies still start at once for as long as the loop does not lag, and the time with a million queues has not been measured.
+The other copies still start at once for as long as the loop does not lag, and a million queues [took 5.4 and 6.2 s](../births.md#with-a-million).
 
 ## Test
 

@@ -10,6 +10,7 @@ No second reader has checked these changes yet. The numbered rows answer [the re
 | Row 9, `TestAShelfStandsForExactlyWhatSingleStepsDo` | It also compares the stored term, vote and commit index. |
 | Row 10, the planted bugs | `TestAnyStepsOfShelvesAreSafe` is named as a catcher of the bug in which a shelf acts for seats that a message does not name. |
 | The model's rules `BoardSameLog`, `BoardSameTerm` and `BoardSound` | The product's rule is wider now, and so is the model's: a copy that is behind, or in doubt, may board. The three counter-examples are unchanged, and still fail without their rules. |
+| The model's rule `BoardSameTerm`, again | The scene "two elections" failed with the wider rule. The scene is unedited. The rule is narrower, in the product too, and the trace is a second counter-example. |
 | `TestOnlyACopyThatIsWhereItsSeatBeginsBoards`, `TestACopyInDoubtTakesNoSeat` | Unedited. They now cover only the copies that board as they are. `TestOnlyACopyThatIsBehindItsSeatIsReplaced` and `TestAShelfTakesTheDoubtOfTheCopiesThatItReplaces` cover the rest. |
 | Every scene with placement groups | Unedited, but their queues are now born in term 1 and without an election, and as seats unless a client comes within 200 ms. Queues in no group, or with an expiry, are born as before, and so are all under `withoutShelves`. |
 | The simulator's watcher | It opens a group's account for a seat too, and passes on a machine's marks. |

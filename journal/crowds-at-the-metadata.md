@@ -22,4 +22,7 @@ The second row lost because the leader answers each node in a burst, so the line
 - Leases have their own share of the window, so that a crowd does not hold up publishes.
 - Readers of one list share its encoded parts, and a part may take 25 s.
 
-These were not measured singly. The leader's one loop still bounds how fast a crowd is served.
+At first each list kept its last eight parts, whatever their size. With arguments of 64 KiB, that took a node past its limit of 256 MiB in `TestFindings`.
+The older parts are now bounded by bytes too, and six runs peaked at 222 to 245 MiB.
+
+The changes were not measured singly. The leader's one loop still bounds how fast a crowd is served.

@@ -35,30 +35,45 @@ type listing struct {
 	recent []*sharedPart
 }
 
-// sharedPartsMax is how far a reader may be behind another, and still get the parts that were made for that one.
-const sharedPartsMax = 8
+// A reader may be behind another by so many parts and bytes, and still get the parts that were made for that one.
+const (
+	sharedPartsMax = 8
+	sharedBytesMax = meta.PartBytes
+)
 
 // A sharedPart is described and encoded once. Readers of one list keep together, since only the first has to wait for that.
 type sharedPart struct {
 	after   meta.Name
 	isBrief bool
 	make    func() (encoded encodedBody, isLast bool)
+	bytes   atomic.Int64 // once it is made
+}
+
+// forgetOldParts makes room for another.
+func (l *listing) forgetOldParts() {
+	first, bytes := len(l.recent), int64(0)
+	for ; first > 0 && len(l.recent)-first < sharedPartsMax-1; first-- {
+		if bytes += l.recent[first-1].bytes.Load(); bytes >= sharedBytesMax {
+			break
+		}
+	}
+	l.recent = slices.Delete(l.recent, 0, first)
 }
 
 // partAfter returns a function that gives the encoded meta.QueueList which follows q.After, on any goroutine.
 func (l *listing) partAfter(q meta.QueueQuery) func() any {
 	i := slices.IndexFunc(l.recent, func(p *sharedPart) bool { return p.after == q.After && p.isBrief == q.Brief })
 	if i < 0 {
-		l.recent = append(slices.Delete(l.recent, 0, max(len(l.recent)+1-sharedPartsMax, 0)), &sharedPart{q.After, q.Brief, sync.OnceValues(func() (encodedBody, bool) {
+		l.forgetOldParts()
+		i, l.recent = len(l.recent), append(l.recent, &sharedPart{after: q.After, isBrief: q.Brief, make: sync.OnceValues(func() (encodedBody, bool) {
 			list := l.part(&q)
 			return meta.Encode(list), len(list.Queues) == list.Total
 		})})
-		i = len(l.recent) - 1
 	}
 	p := l.recent[i]
 	return func() any {
 		encoded, isLast := p.make()
-		if isLast {
+		if p.bytes.Store(int64(len(encoded))); isLast {
 			l.readers.Add(-1)
 		}
 		return encoded

@@ -87,7 +87,7 @@ func (c *conn) greetDevice(h *handshake, hello *mqtt.Connect) error {
 		return &mqtt.Refusal{Code: mqtt.Unavailable, Reason: fmt.Sprint(err)}
 	}
 	hello.Password = nil
-	c.info.VHost, c.info.Client, c.info.Protocol = hello.VHost, map[string]string{"client_id": hello.ClientID}, ProtocolMQTT
+	c.info.VHost, c.info.Client, c.info.Protocol = hello.VHost, map[string]string{"client_id": hello.ClientID, "connection_name": hello.ClientID}, ProtocolMQTT
 	if c.terms.dialect == MQTTOverWebSocket {
 		c.info.Protocol = ProtocolWebMQTT
 	}

@@ -24,6 +24,8 @@ const (
 	// boardBurst queues board in one turn, which takes about a millisecond on each member. The next follow after boardPace.
 	boardBurst = 96
 	boardPace  = 8 * time.Millisecond
+	// To look at so many queues that stay awake takes as long as to board one.
+	looksPerBoarding = 6
 	// A new shelf takes in any that has no more than mergeSeats seats, or mergeFactor times as many as it has gathered so far.
 	// So a placement group has few shelves, and a seat is written again only when the queues around it have changed as well.
 	mergeSeats  = 32
@@ -82,7 +84,6 @@ func (sh *shelver) continuePass() {
 	for work := 0; len(sh.line) > 0 && work < boardBurst; {
 		placement := sh.line[0]
 		candidates, hasMore := sh.candidates(placement, sh.isDue), false
-		work += 1 + len(sh.awake[placement])/32
 		for _, kind := range sh.kinds(placement, candidates) {
 			if work >= boardBurst {
 				hasMore = true
@@ -92,6 +93,7 @@ func (sh *shelver) continuePass() {
 				work, hasMore = work+formed.work(), hasMore || formed.leftSome || len(candidates) == boardBurst
 			}
 		}
+		work += 1 + len(sh.awake[placement])/looksPerBoarding // Last, so that no list is too long for its queues to board.
 		if !hasMore {
 			sh.line = sh.line[1:]
 		}

@@ -17,9 +17,7 @@ import (
 const methodsMax = 120
 
 // largeTypes have yet to be split. Their counts may only fall, and none may join them.
-var largeTypes = map[string]int{
-	"raft/wal.Log": 142,
-}
+var largeTypes = map[string]int{}
 
 // inspectProduct visits each file under internal/, with its package's path there.
 func inspectProduct(t *testing.T, visit func(pkg string, files *token.FileSet, file *ast.File)) {

@@ -38,74 +38,76 @@ type agingItem struct {
 // ageFromNow puts the stream at the end of the line, or takes it out if it has no Raft log.
 func (s *Stream) ageFromNow() {
 	l := s.log
-	isListed := s.isAging && s.agingSince == l.traffic
-	s.isAging, s.agingSince = len(s.entries) > 0, l.traffic
+	isListed := s.isAging && s.agingSince == l.reclaimer.traffic
+	s.isAging, s.agingSince = len(s.entries) > 0, l.reclaimer.traffic
 	if s.isAging && !isListed {
-		l.aging.items = append(l.aging.items, agingItem{s.group, l.traffic})
+		l.reclaimer.aging.items = append(l.reclaimer.aging.items, agingItem{s.group, l.reclaimer.traffic})
 	}
 }
 
 // askAge is the age at which a stream is asked for a checkpoint.
-func (l *Log) askAge() int64 {
-	wanted := min(int64(len(l.aging.items)/asksPerSegment), askAgeMax)
-	if wanted <= askAgeMin || !l.space.isRoomy {
+func (rc *reclaimer) askAge() int64 {
+	wanted := min(int64(len(rc.aging.items)/asksPerSegment), askAgeMax)
+	if wanted <= askAgeMin || !rc.log.space.isRoomy {
 		return askAgeMin
 	}
 	return wanted
 }
 
-func (l *Log) hasAgedStream() bool {
-	line := &l.aging
-	return line.overdue > 0 || len(line.items) > 0 && l.ageOf(line.items[0].since) >= l.askAge()
+func (rc *reclaimer) hasAgedStream() bool {
+	line := &rc.aging
+	return line.overdue > 0 || len(line.items) > 0 && rc.ageOf(line.items[0].since) >= rc.askAge()
 }
 
 // askAged asks some of the streams that have grown old for checkpoints, and comes back for the rest.
-func (l *Log) askAged() {
-	line := &l.aging
-	if l.onReclaim == nil || l.stopped != nil {
+func (rc *reclaimer) askAged() {
+	l := rc.log
+	line := &rc.aging
+	if rc.onReclaim == nil || l.stopped != nil {
 		return
 	}
-	if l.askAll {
-		l.askAll, line.overdue = false, len(line.items)
+	if rc.askAll {
+		rc.askAll, line.overdue = false, len(line.items)
 	}
-	looks := looksPerTurn + int(l.traffic-line.lookedAt)/bytesPerLook
-	line.lookedAt = l.traffic
-	for ; looks > 0 && l.hasAgedStream(); looks-- {
-		l.lookAtOldest()
+	looks := looksPerTurn + int(rc.traffic-line.lookedAt)/bytesPerLook
+	line.lookedAt = rc.traffic
+	for ; looks > 0 && rc.hasAgedStream(); looks-- {
+		rc.lookAtOldest()
 	}
-	if l.hasAgedStream() && !line.timer.Pending() {
+	if rc.hasAgedStream() && !line.timer.Pending() {
 		line.timer = l.loop.After(lookPause, l.flushSoonFunc)
 	}
 }
 
-func (l *Log) lookAtOldest() {
-	line := &l.aging
+func (rc *reclaimer) lookAtOldest() {
+	line := &rc.aging
 	item := line.items[0]
-	s := l.streams[item.group]
+	s := rc.log.streams[item.group]
 	isCurrent := s != nil && s.isAging && s.agingSince == item.since
-	isDue := isCurrent && l.shouldCheckpoint(s)
+	isDue := isCurrent && rc.shouldCheckpoint(s)
 	line.items, line.overdue = line.items[1:], max(line.overdue-1, 0)
 	if isCurrent {
 		s.isAging = false
 		s.ageFromNow() // In case no checkpoint comes.
 	}
 	if isDue {
-		l.onReclaim(s)
+		rc.onReclaim(s)
 	}
 }
 
-func (l *Log) shouldCheckpoint(s *Stream) bool {
+func (rc *reclaimer) shouldCheckpoint(s *Stream) bool {
+	l := rc.log
 	if len(s.entries) == 0 || !s.hasCheckpoint() {
 		return false
 	}
 	oldest := l.segment(s.entries[0].segment)
 	since := max(oldest.begun, s.checkpointed)
 	if l.space.isTight {
-		return oldest != l.head() && l.oldWhenLow(since)
+		return oldest != l.head() && rc.oldWhenLow(since)
 	}
-	age := l.ageOf(since)
+	age := rc.ageOf(since)
 	if s.logBytes < s.CheckpointBytes() {
-		age -= checkpointShare * l.checkpointBytes / int64(l.options.SegmentBytes)
+		age -= checkpointShare * rc.checkpointBytes / int64(l.options.SegmentBytes)
 	}
-	return age >= l.askAge()
+	return age >= rc.askAge()
 }

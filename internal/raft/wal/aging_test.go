@@ -19,7 +19,7 @@ func writeInTurn(r *rig, streamCount int) (asks, mostInATurn int) {
 	for g := range ident.Group(streamCount) {
 		streams = append(streams, found(r.log, g+1))
 	}
-	for i := 0; r.log.ageOf(0) < 40; i++ {
+	for i := 0; r.log.reclaimer.ageOf(0) < 40; i++ {
 		commit(streams[i%streamCount], body("traffic", 100))
 		if i%16 == 0 {
 			r.sync()
@@ -41,7 +41,7 @@ func TestManyStreamsAreAskedAFewAtATimeAndLessOften(t *testing.T) {
 	if got := len(r.log.segments); got > 2*askAgeMax {
 		t.Errorf("the log keeps %d segments", got)
 	}
-	if got := len(r.log.aging.items); got > 2*streams {
+	if got := len(r.log.reclaimer.aging.items); got > 2*streams {
 		t.Errorf("the line has %d items", got)
 	}
 }

@@ -53,7 +53,7 @@ func (s *Stream) mustRetain(c Checkpoint) {
 
 func (s *Stream) writeCheckpoint(c Checkpoint, hs raftpb.HardState, reserve func(bytes int)) {
 	l := s.log
-	s.checkpointIndex, s.checkpointTerm, s.checkpointed = c.Index, c.Term, l.traffic
+	s.checkpointIndex, s.checkpointTerm, s.checkpointed = c.Index, c.Term, l.reclaimer.traffic
 	lists := wire.Ascending(s.termsThrough(c.Index).Append(nil), c.Live)
 	reserve(2*recordOverheadBytes + len(lists) + len(c.State))
 	b := wire.Uint(wire.Uint(l.beginRecord(kindCheckpoint, s.group, s.replica), c.Index), c.Term)
@@ -62,7 +62,7 @@ func (s *Stream) writeCheckpoint(c Checkpoint, hs raftpb.HardState, reserve func
 }
 
 func (s *Stream) setCheckpointPlace(at place) {
-	s.log.checkpointBytes += int64(at.size) - s.CheckpointBytes()
+	s.log.reclaimer.checkpointBytes += int64(at.size) - s.CheckpointBytes()
 	s.checkpointAt = s.log.replace(s.checkpointAt, at)
 }
 

@@ -92,7 +92,7 @@ func (s *Stream) Install(snap Snapshot, hs raftpb.HardState) {
 	s.writeCheckpoint(snap.Checkpoint, hs, l.reserveInHead) // Even if the segment overflows.
 	written := l.head().usedBytes - start
 	l.open.coldBytes += written
-	l.traffic += traffic(written)
+	l.reclaimer.traffic += traffic(written)
 }
 
 // adopt is all of Install but the checkpoint's record, within the room reserved.

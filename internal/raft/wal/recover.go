@@ -78,7 +78,7 @@ func (r *recovery) run() error {
 	if err != nil {
 		return err
 	}
-	l.closedPosition, l.askAll = l.durablePosition, true
+	l.closedPosition, l.reclaimer.askAll = l.durablePosition, true
 	for _, s := range l.segments {
 		if fault := r.faults[s.number]; fault != nil && inUse(s.number) {
 			s.suspect = true
@@ -144,8 +144,8 @@ func (r *recovery) findSpare(name string) {
 func (r *recovery) addSegment(number uint32) *segment {
 	l := r.log
 	s := newSegment(l.fs, l.dir, number, 0)
-	l.traffic = traffic(number) * traffic(l.options.SegmentBytes)
-	s.name, s.ready, s.begun = s.path(segmentSuffix), true, l.traffic
+	l.reclaimer.traffic = traffic(number) * traffic(l.options.SegmentBytes)
+	s.name, s.ready, s.begun = s.path(segmentSuffix), true, l.reclaimer.traffic
 	l.segments = append(l.segments, s)
 	return s
 }
@@ -262,7 +262,7 @@ func (r *recovery) replaySegment(s *segment) error {
 		r.fault(s, err)
 	}
 	r.log.noteFileSize(s, len(r.buffer))
-	r.log.noteGrowth(len(catalog))
+	r.log.space.noteGrowth(len(catalog))
 	s.catalog.end, s.catalogBytes = len(catalog), len(catalog)
 
 	if s.salt, err = decodeSegmentHeader(r.buffer, s.number); errors.Is(err, ErrCorrupt) {
@@ -507,7 +507,7 @@ func (r *recovery) keepLeftovers() {
 			l.spares = append(l.spares, s)
 			continue
 		}
-		l.noteGrowth(-s.fileBytes - s.catalogBytes)
+		l.space.noteGrowth(-s.fileBytes - s.catalogBytes)
 		s.fileBytes, s.catalogBytes = 0, 0 // So it is never recycled.
 		if err := s.dispose(deleted); err != nil {
 			l.writeFault(err)

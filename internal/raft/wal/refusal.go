@@ -32,7 +32,7 @@ func (l *Log) NoteRefusal() {
 	m := l.space.ledger.BeginMeasurement()
 	m.TotalBytes, m.IsRefused = l.stats.TotalBytes, l.space.shortage != ""
 	l.space.ledger.Measured(m)
-	l.reviewLow()
+	l.space.reviewLow()
 }
 
 // probeName is the name of a file by which to look for a shortage, or empty if there is no reason to.

@@ -71,7 +71,7 @@ func (l *Log) rereadSoon() { l.rereader.wanted, l.rereader.attempts, l.rereader.
 
 // rereadIfDue tries each file that is kept. An Expunge deletes those that still cannot be read.
 func (l *Log) rereadIfDue() {
-	r, expunging := &l.rereader, l.expunging()
+	r, expunging := &l.rereader, l.reclaimer.expunging()
 	if !r.wanted || r.busy || l.loop.Now() < r.nextAt && !expunging {
 		return
 	}

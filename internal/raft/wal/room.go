@@ -122,6 +122,7 @@ func (l *Log) CaughtUp() { l.space.expectedBytes = 0 }
 
 // space is the log's link to the machine's ledger.
 type space struct {
+	log     *Log
 	isRoomy bool // there is room for more dead log than usual
 	ledger  *room.Account
 	// unmeasuredBytes is what this log has spent since it last began to measure the disk.
@@ -152,14 +153,14 @@ func (l *Log) Room() Room {
 	size := int64(l.options.SegmentBytes)
 	balance := l.space.ledger.Balance()
 	r := Room{PendingBytes: l.stats.PendingBytes, segmentBytes: size}
-	r.spareBytes, r.looseBytes = l.unclaimed()
+	r.spareBytes, r.looseBytes = l.space.unclaimed()
 	r.FreeBytes = max(0, min(balance.FreeBytes-r.PendingBytes, r.looseBytes))
 	r.Low = balance.Low || r.looseBytes < balance.LowMarkBytes // Writes that fit the files at hand take no free space.
 	if !r.Low {
 		r.AboveLowBytes = max(0, r.FreeBytes-balance.LowMarkBytes)
 	}
 	r.headBytes, r.expectedBytes = max(0, size-int64(l.head().usedBytes)), l.space.expectedBytes
-	r.crowded = l.crowded()
+	r.crowded = l.space.crowded()
 	return r
 }
 
@@ -172,9 +173,10 @@ func (l *Log) Offer(senders int) room.Offer {
 }
 
 // unclaimed returns the spare files and the free space that will be left once all that is pending is written.
-func (l *Log) unclaimed() (spareBytes, freeBytes int64) {
+func (sp *space) unclaimed() (spareBytes, freeBytes int64) {
+	l := sp.log
 	size := l.options.SegmentBytes
-	files, freeBytes := len(l.spares), l.freeBytes()
+	files, freeBytes := len(l.spares), sp.freeBytes()
 	if l.next != nil {
 		files++
 	}
@@ -205,13 +207,15 @@ func (l *Log) unclaimed() (spareBytes, freeBytes int64) {
 // space before the log notices, and the spare files must then hold all that. It is no limit
 // unless the disk is crowded.
 func (l *Log) BurstBytes() int64 {
-	if !l.crowded() {
+	if !l.space.crowded() {
 		return math.MaxInt64
 	}
 	return int64(l.options.SegmentBytes)
 }
 
-func (l *Log) crowded() bool { return l.freeBytes() <= min(l.stats.TotalBytes/2, crowdedBytesMax) }
+func (sp *space) crowded() bool {
+	return sp.freeBytes() <= min(sp.log.stats.TotalBytes/2, crowdedBytesMax)
+}
 
 // LowMarkBytes is the free space under which the disk is Low. It is always Low before
 // the log needs its reserve, since only then are segments freed as soon as they end.
@@ -225,7 +229,7 @@ func (l *Log) GrowthBytes() int64 {
 	return max(int64(askAgeMin+copyAfter+2+sparesMax)-(l.stats.DiskBytes-l.stats.LiveBytes)/size, 0) * size
 }
 
-func (l *Log) freeBytes() int64 { return l.space.ledger.Balance().FreeBytes }
+func (sp *space) freeBytes() int64 { return sp.ledger.Balance().FreeBytes }
 
 // SegmentBytes returns the size of the log's files.
 func (l *Log) SegmentBytes() int64 { return int64(l.options.SegmentBytes) }
@@ -234,10 +238,10 @@ func (l *Log) SegmentBytes() int64 { return int64(l.options.SegmentBytes) }
 func (l *Log) Ledger() *room.Account { return l.space.ledger }
 
 // noteGrowth follows a change in the size of the log's files. Those that recovery finds take no new room.
-func (l *Log) noteGrowth(bytes int) {
-	l.stats.DiskBytes += int64(bytes)
-	if bytes > 0 && !l.space.recovering {
-		l.Spend(int64(bytes))
+func (sp *space) noteGrowth(bytes int) {
+	sp.log.stats.DiskBytes += int64(bytes)
+	if bytes > 0 && !sp.recovering {
+		sp.log.Spend(int64(bytes))
 	}
 }
 
@@ -249,22 +253,23 @@ func (l *Log) Book(bytes int64) (release func()) { return l.space.ledger.Book(by
 func (l *Log) Spend(bytes int64) {
 	l.space.ledger.Spend(bytes)
 	l.space.unmeasuredBytes += bytes
-	l.reviewLow()
+	l.space.reviewLow()
 	if l.space.unmeasuredBytes >= int64(l.options.SegmentBytes) {
-		l.measureSpace()
+		l.space.measure()
 	}
 }
 
-func (l *Log) measureSpace() {
-	if l.space.measuring || l.stopped != nil {
+func (sp *space) measure() {
+	l := sp.log
+	if sp.measuring || l.stopped != nil {
 		return
 	}
-	l.space.measuring, l.space.unmeasuredBytes = true, 0
-	m := l.space.ledger.BeginMeasurement()
+	sp.measuring, sp.unmeasuredBytes = true, 0
+	m := sp.ledger.BeginMeasurement()
 	var err error
 	var shortage Shortage
 	var hasProbed bool
-	refusals, probeName := l.space.refusals, l.probeName()
+	refusals, probeName := sp.refusals, l.probeName()
 	probeBytes := int64(probeSegments * l.options.SegmentBytes)
 	l.loop.Go(func() {
 		m.FreeBytes, m.TotalBytes, err = l.fs.Space()
@@ -273,35 +278,35 @@ func (l *Log) measureSpace() {
 			shortage = findShortage(l.fs, probeName, probeBytes)
 		}
 	}, func() {
-		l.space.measuring = false
-		if err != nil || refusals != l.space.refusals {
+		sp.measuring = false
+		if err != nil || refusals != sp.refusals {
 			return
 		}
-		l.space.shortage = shortage
+		sp.shortage = shortage
 		if hasProbed && shortage == "" {
-			l.space.provenAfter = refusals
+			sp.provenAfter = refusals
 		}
-		l.measured(m)
+		sp.measured(m)
 	})
 }
 
-func (l *Log) setSpace(free, total int64) {
-	m := l.space.ledger.BeginMeasurement()
+func (sp *space) set(free, total int64) {
+	m := sp.ledger.BeginMeasurement()
 	m.FreeBytes, m.TotalBytes = free, total
-	l.measured(m)
+	sp.measured(m)
 }
 
-func (l *Log) measured(m room.Measurement) {
-	l.stats.FreeBytes, l.stats.TotalBytes = m.FreeBytes, m.TotalBytes
-	m.IsRefused = l.space.shortage != ""
-	l.space.ledger.Measured(m)
-	l.reviewLow()
+func (sp *space) measured(m room.Measurement) {
+	sp.log.stats.FreeBytes, sp.log.stats.TotalBytes = m.FreeBytes, m.TotalBytes
+	m.IsRefused = sp.shortage != ""
+	sp.ledger.Measured(m)
+	sp.reviewLow()
 }
 
-func (l *Log) reviewLow() {
-	was := l.space.low
-	b := l.space.ledger.Balance()
-	l.space.low, l.space.isRoomy = b.Low, b.FreeBytes > crowdedBytesMax
-	l.space.isTight = b.Low || l.space.isTight && b.FreeBytes < tightFactor*b.LowMarkBytes
-	l.askAll = l.askAll || l.space.low && !was
+func (sp *space) reviewLow() {
+	was := sp.low
+	b := sp.ledger.Balance()
+	sp.low, sp.isRoomy = b.Low, b.FreeBytes > crowdedBytesMax
+	sp.isTight = b.Low || sp.isTight && b.FreeBytes < tightFactor*b.LowMarkBytes
+	sp.log.reclaimer.askAll = sp.log.reclaimer.askAll || sp.low && !was
 }

@@ -144,7 +144,7 @@ func TestOnlyACrowdedDiskBoundsBursts(t *testing.T) {
 		free, total int64
 		bounded     bool
 	}{{100 * gib, 1000 * gib, false}, {3 * gib, 1000 * gib, true}, {3 * gib, 4 * gib, false}, {gib, 4 * gib, true}} {
-		if r.log.setSpace(c.free, c.total); (r.log.BurstBytes() == roomSegmentBytes) != c.bounded {
+		if r.log.space.set(c.free, c.total); (r.log.BurstBytes() == roomSegmentBytes) != c.bounded {
 			t.Errorf("with %d of %d bytes free, a burst may have %d", c.free, c.total, r.log.BurstBytes())
 		}
 	}
@@ -161,7 +161,7 @@ func TestRoomBesideTheLogLeavesOutTheFilesThatPendingWritesNeed(t *testing.T) {
 	}
 	promised := r.log.Room().FreeBytes
 	r.sync()
-	spareBytes, _ := r.log.unclaimed() // It has made new ones since, and catalogs, which it can do without.
+	spareBytes, _ := r.log.space.unclaimed() // It has made new ones since, and catalogs, which it can do without.
 	if free, _, _ := r.disk.Space(); promised > free+spareBytes+roomSegmentBytes {
 		t.Fatalf("the log promised %d bytes, and left %d", promised, free)
 	}

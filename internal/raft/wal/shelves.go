@@ -154,7 +154,7 @@ func (l *Log) Atomically(bytes int, write func()) {
 func (l *Log) EraseReplica(g ident.Group, r ident.Replica) {
 	if l.Erased(g) < r {
 		l.reserveForCaller(recordOverheadBytes)
-		l.traffic += traffic(l.writeTombstone(g, r).size)
+		l.reclaimer.traffic += traffic(l.writeTombstone(g, r).size)
 	}
 	if s := l.streams[g]; s != nil && s.replica == r {
 		s.Forget()
@@ -192,7 +192,7 @@ func (s *Stream) InstallWithLog(snap Snapshot, entries []raftpb.Entry, hs raftpb
 				s.addHole(entries[i].Index, at)
 			}
 		}
-		l.traffic += traffic(l.head().usedBytes - start)
+		l.reclaimer.traffic += traffic(l.head().usedBytes - start)
 		s.state = hs
 		s.Checkpoint(snap.Checkpoint, s.first)
 	})

@@ -30,7 +30,7 @@ It was better **before shelves were switched on**, and before the other changes 
 | `cell-dense` alone, with **only two collections** | 6.5 and 21.8 | 27.4 | 331 | 10.4 |
 
 So a message has since become about 45 µs dearer, on a loop that had little to spare. The likely cause is that a queue boards after 5 s, while thousands of these queues get a message every 5 to 60 s.
-A profile has 5% of the CPU in waking and boarding, and `shelver.continuePass` is the only chore left among the commonest long turns. **No run has compared the two with only shelves switched.** To try a longer wait before boarding is the next step.
+A profile has 5% of the CPU in waking and boarding, and `shelver.continuePass` is the only chore left among the commonest long turns. **No run has compared the two with only shelves switched.** [Later runs](tail-of-a-message.md) did, and the 93 ms did not come back.
 
 Of the confirms over 10 ms in one such run, 25% overlapped a collection on some node, a further 13% a sync over 3 ms, and 4% the joining of a huge page. Nearly all of the rest overlapped only turns over 1.5 ms, most of which had many small events.
 

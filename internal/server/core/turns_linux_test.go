@@ -82,18 +82,18 @@ func workOfALife(t *testing.T, queues int) work {
 	return measured
 }
 
-// longestWork returns the most that each function takes in one turn. A seed always makes the
-// same turns, so the least of several runs leaves out the collector and whatever else the machine was doing.
-func longestWork(t *testing.T, queues int) map[string]time.Duration {
-	least := workOfALife(t, queues)
-	for range 2 {
-		again := workOfALife(t, queues)
-		for key, took := range least {
-			least[key] = min(took, again[key])
-		}
+// lower leaves the lesser of two runs for each turn. A seed always makes the same turns, so that leaves out the collector and
+// whatever else the machine was doing.
+func (w work) lower(again work) {
+	for key, took := range w {
+		w[key] = min(took, again[key])
 	}
+}
+
+// longest returns the most that each function takes in one turn.
+func (w work) longest() map[string]time.Duration {
 	longest := map[string]time.Duration{}
-	for key, took := range least {
+	for key, took := range w {
 		name := runtime.FuncForPC(key.function).Name()
 		longest[name] = max(longest[name], took)
 	}
@@ -106,7 +106,12 @@ func TestNoTurnGrowsWithTheNumberOfQueues(t *testing.T) {
 		t.Skip()
 	}
 	const few, many, growthMax = 1500, 12_000, 4
-	small, large := longestWork(t, few), longestWork(t, many)
+	ofFew, ofMany := workOfALife(t, few), workOfALife(t, many)
+	for range 2 { // In turn, so that both sizes meet the machine's quick spells.
+		ofFew.lower(workOfALife(t, few))
+		ofMany.lower(workOfALife(t, many))
+	}
+	small, large := ofFew.longest(), ofMany.longest()
 	usual := slices.Max(slices.Collect(maps.Values(small)))
 	for _, name := range slices.SortedFunc(maps.Keys(large), func(a, b string) int { return cmp.Compare(large[b], large[a]) }) {
 		t.Logf("%10v %10v %s", small[name], large[name], name)

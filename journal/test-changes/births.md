@@ -13,5 +13,6 @@ No second reader has checked these changes yet. The numbered rows answer [the re
 | The model's rule `BoardSameTerm`, again | The scene "two elections" failed with the wider rule. The scene is unedited. The rule is narrower, in the product too, and the trace is a second counter-example. |
 | `TestOnlyACopyThatIsWhereItsSeatBeginsBoards`, `TestACopyInDoubtTakesNoSeat` | Unedited. They now cover only the copies that board as they are. `TestOnlyACopyThatIsBehindItsSeatIsReplaced` and `TestAShelfTakesTheDoubtOfTheCopiesThatItReplaces` cover the rest. |
 | Every scene with placement groups | Unedited, but their queues are now born in term 1 and without an election, and as seats unless a client comes within 200 ms. Queues in no group, or with an expiry, are born as before, and so are all under `withoutShelves`. |
+| `TestCopiesThatWaitForADeadNodeDoNotHoldUpOtherStarts` | It needs 1,000 ordinary copies on a node, and failed its own check of that with 521 once queues were born as seats. Shelves are now off in it, which restores its scene. Its limits are unchanged. |
 | The simulator's watcher | It opens a group's account for a seat too, and passes on a machine's marks. |
 | `TestALongListIsSortedOnceAndSurvivesTheLossOfItsCursor`, `TestReadersThatAskTogetherShareOneSort` | They decode the part, which is now shared as bytes. |

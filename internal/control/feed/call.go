@@ -210,8 +210,7 @@ func (c *Client) hasLeaderInReach() bool {
 	return c.leader != 0 && c.mesh.Heard(c.leader) && c.complaint == ""
 }
 
-func (c *Client) knowsOfADownNode() bool {
-	cl := c.Cluster()
+func hasADownNode(cl *meta.Cluster) bool {
 	return cl != nil && slices.ContainsFunc(cl.Nodes, func(n meta.Node) bool { return n.Down && !n.Departing() })
 }
 
@@ -234,7 +233,7 @@ func (c *Client) unavailable(k *call) *meta.Error {
 	case !c.Known():
 		return meta.Errorf(meta.Unavailable, "this node has not found a cluster: run `drover init` once, and check --join and the secret")
 	}
-	if k.request.Op == protocol.Do && c.hasLeaderInReach() && c.knowsOfADownNode() {
+	if k.request.Op == protocol.Do && c.hasLeaderInReach() && hasADownNode(c.Cluster()) {
 		return meta.Errorf(meta.Unavailable, "the metadata has a leader, but the change did not finish in time. Some nodes are down, and a new queue waits until most of its nodes answer: see `drover status`")
 	}
 	if c.hasLeaderInReach() && c.leader != c.mesh.Self() { // A leader that is cut off can reach itself.

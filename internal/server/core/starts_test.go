@@ -69,7 +69,7 @@ func TestAfterABlackoutAQueueInUseDoesNotWaitForIdleOnes(t *testing.T) {
 func TestCopiesThatWaitForADeadNodeDoNotHoldUpOtherStarts(t *testing.T) {
 	t.Parallel()
 	const queues = 1500
-	r := newRig(t, 1, 9, func(c *Config) { c.SegmentBytes = 1 << 20 })
+	r := newRig(t, 1, 9, func(c *Config) { c.SegmentBytes, c.BoardAfter = 1<<20, -1 })
 	voters, others := r.keepQueuesOff()
 	for i := range queues {
 		r.declare(voters[0], fmt.Sprint("q", i))

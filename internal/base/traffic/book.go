@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"iter"
 	"log/slog"
 	"strings"
 	"time"
@@ -58,9 +59,6 @@ func (t *Totals) Add(other *Totals) {
 // Totals returns those of the cell.
 func (b *Book) Totals() Totals { return Totals{b.totals, b.Exits.totals} }
 
-// Read returns the figures of a connection or a channel.
-func (b *Book) Read(m *Meter) Figures { return m.read(&b.windows, b.clock.Now()) }
-
 func (b *Book) newMeter() Meter { return Meter{window: b.windows.number, bornAt: b.clock.Now()} }
 
 // A Name is that of a user or an exchange in a vhost. A vhost's own has no Name.
@@ -78,10 +76,10 @@ type table struct {
 }
 
 type namedMeter struct {
-	Meter
-	name Name
 	// client is the latest to have used it.
 	client *Client
+	Meter
+	name Name
 }
 
 // find may be given strings that are valid only during the call.
@@ -119,66 +117,92 @@ type Client struct {
 	GivenName string `json:"user_provided_name,omitempty"`
 }
 
-// An Account counts for one connection, and for its user and its vhost.
+// An Account counts for one connection or one channel, and for its user and its vhost.
+//
+// A message touches only its channel's account, and the fields that it needs come first. So with thousands
+// of connections it costs few cache misses. A connection's figures are added up when they are read.
 type Account struct {
-	Meter
-	Client      *Client
-	book        *Book
-	user, vhost *namedMeter
+	book                  *Book
+	user, vhost, exchange *namedMeter // That exchange is the last to which it has published. Most channels use one.
+	Client                *Client
+	meter                 Meter
 }
 
 // Open starts the account of a new connection.
 func (a *Account) Open(b *Book, vhost, user string) {
-	*a = Account{Meter: b.newMeter(), Client: &Client{User: user}, book: b}
-	a.user, a.vhost = b.users.find(b, Name{vhost, user}), b.vhosts.find(b, Name{VHost: vhost})
+	*a = Account{book: b, user: b.users.find(b, Name{vhost, user}), vhost: b.vhosts.find(b, Name{VHost: vhost}), Client: &Client{User: user}, meter: b.newMeter()}
 }
 
-// Add counts some events.
-func (a *Account) Add(c Count, n uint64) {
-	b := a.book
-	if a.user.isGone || a.vhost.isGone {
-		a.user, a.vhost = b.users.find(b, a.user.name), b.vhosts.find(b, a.vhost.name)
+// OpenChannel starts that of one of its channels.
+func (a *Account) OpenChannel(channel *Account) {
+	*channel = Account{book: a.book, user: a.user, vhost: a.vhost, Client: a.Client, meter: a.book.newMeter()}
+}
+
+// CloseChannel takes over what a channel has counted.
+func (a *Account) CloseChannel(channel *Account) {
+	a.meter.absorb(&a.book.windows, channel.meter)
+	channel.meter = a.book.newMeter()
+}
+
+// Read returns the figures of a channel, or those of a connection together with its open channels.
+func (a *Account) Read(channels iter.Seq[*Account]) Figures {
+	sum := a.meter
+	if channels != nil {
+		for channel := range channels {
+			sum.absorb(&a.book.windows, channel.meter)
+		}
 	}
-	window := b.windows.number
-	a.add(window, c, n)
-	a.user.add(window, c, n)
-	a.vhost.add(window, c, n)
-	b.totals[c] += n
+	return sum.read(&a.book.windows, a.book.clock.Now())
+}
+
+// Add counts one event.
+func (a *Account) Add(c Count) {
+	a.prepare()
+	a.add(c, 1)
+}
+
+// AddMessage counts one of Publishes or Deliveries, with its size.
+func (a *Account) AddMessage(c Count, bodyBytes int) {
+	a.prepare()
+	a.add(c, 1)
+	a.add(c+1, uint64(bodyBytes))
+}
+
+func (a *Account) add(c Count, n uint64) {
+	a.meter.totals[c] += n
+	a.user.totals[c] += n
+	a.vhost.totals[c] += n
+	a.book.totals[c] += n
+}
+
+// prepare brings the meters into the present window. A table forgets no meter that is in that.
+func (a *Account) prepare() {
+	b := a.book
+	if window := b.windows.number; a.meter.window != window || a.user.window != window || a.vhost.window != window {
+		if a.user.isGone || a.vhost.isGone {
+			a.user, a.vhost = b.users.find(b, a.user.name), b.vhosts.find(b, a.vhost.name)
+		}
+		a.meter.enter(window)
+		a.user.enter(window)
+		a.vhost.enter(window)
+	}
 	if a.user.client != a.Client {
 		a.user.client = a.Client
 	}
 }
 
-// A ChannelAccount counts for one channel, and for its connection's Account.
-type ChannelAccount struct {
-	Meter
-	conn *Account
-	// exchange is the last that it has published to. Most channels use one.
-	exchange *namedMeter
-}
-
-// Open starts the account of a new channel.
-func (a *ChannelAccount) Open(conn *Account) {
-	*a = ChannelAccount{Meter: conn.book.newMeter(), conn: conn}
-}
-
-// Add counts some events.
-func (a *ChannelAccount) Add(c Count, n uint64) {
-	a.add(a.conn.book.windows.number, c, n)
-	a.conn.Add(c, n)
-}
-
 // AddForExchange counts a message that an exchange has taken, and what became of it.
-func (a *ChannelAccount) AddForExchange(exchange string, bodyBytes int, outcome Count) {
-	b, x := a.conn.book, a.exchange
+func (a *Account) AddForExchange(exchange string, bodyBytes int, outcome Count) {
+	b, x := a.book, a.exchange
 	if x == nil || x.isGone || x.name.Name != exchange {
-		x = b.exchanges.find(b, Name{a.conn.vhost.name.VHost, exchange})
+		x = b.exchanges.find(b, Name{a.vhost.name.VHost, exchange})
 		a.exchange = x
 	}
-	x.add(b.windows.number, Publishes, 1)
+	x.enter(b.windows.number)
+	x.totals[Publishes]++
 	x.totals[PublishedBytes] += uint64(bodyBytes)
 	x.totals[outcome]++
-	if x.client != a.conn.Client {
-		x.client = a.conn.Client
+	if x.client != a.Client {
+		x.client = a.Client
 	}
 }

@@ -5,7 +5,7 @@ import "time"
 // A Count is one of the things that a Meter counts. Nodes exchange them by number, so only ever append to the list.
 type Count uint8
 
-// The counts. An exchange has only those of publishes.
+// The counts. An exchange has only those of publishes. The bytes of messages directly follow their number.
 const (
 	Publishes Count = iota
 	PublishedBytes
@@ -66,14 +66,25 @@ type Meter struct {
 	bornAt   time.Duration
 }
 
-func (m *Meter) add(window uint32, c Count, n uint64) {
+// enter precedes counting in a window.
+func (m *Meter) enter(window uint32) {
 	if m.window != window {
-		m.enter(window)
+		m.roll(window)
 	}
-	m.totals[c] += n
 }
 
-func (m *Meter) enter(window uint32) {
+// absorb adds the counts of a younger meter.
+func (m *Meter) absorb(w *windows, other Meter) {
+	m.enter(w.number)
+	other.enter(w.number)
+	for c := range Counts {
+		m.totals[c] += other.totals[c]
+		m.atStart[c] += other.atStart[c]
+		m.previous[c] += other.previous[c]
+	}
+}
+
+func (m *Meter) roll(window uint32) {
 	for c := range m.totals {
 		m.previous[c] = 0
 		if window == m.window+1 {

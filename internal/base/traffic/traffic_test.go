@@ -30,6 +30,12 @@ func connect(b *Book, user string) *Account {
 	return a
 }
 
+func publish(a *Account, messages int) {
+	for range messages {
+		a.AddMessage(Publishes, 1)
+	}
+}
+
 func TestARateFollowsTheLastFewSeconds(t *testing.T) {
 	c := new(clock)
 	b := NewBook(c, nil)
@@ -37,19 +43,20 @@ func TestARateFollowsTheLastFewSeconds(t *testing.T) {
 	a := connect(b, "ann")
 	for _, step := range []struct {
 		seconds int
-		each    uint64
+		each    int
 		want    float64
 	}{{2, 10, 100}, {9, 10, 100}, {10, 50, 500}, {10, 0, 0}, {600, 0, 0}, {10, 1, 10}} {
 		c.run(b, step.seconds, func() {
-			if step.each > 0 {
-				a.Add(Publishes, step.each)
-			}
+			channel := new(Account)
+			a.OpenChannel(channel)
+			publish(channel, step.each)
+			a.CloseChannel(channel)
 		})
-		if got := b.Read(&a.Meter).Rates[Publishes]; math.Abs(got-step.want) > 0.01 {
+		if got := a.Read(nil).Rates[Publishes]; math.Abs(got-step.want) > 0.01 {
 			t.Errorf("at %v the rate is %v, want %v", c.now, got, step.want)
 		}
 	}
-	if got := b.Read(&a.Meter).Totals[Publishes]; got != 6200 {
+	if got := a.Read(nil).Totals[Publishes]; got != 6200 {
 		t.Errorf("the total is %d", got)
 	}
 }
@@ -59,12 +66,12 @@ func TestIdleUsersAreForgottenAndTheAnswerSaysSo(t *testing.T) {
 	b := NewBook(c, nil)
 	quiet := connect(b, "quiet")
 	for i := range 20 * tableSize {
-		connect(b, fmt.Sprint(i)).Add(ConnectionsOpened, 1)
+		connect(b, fmt.Sprint(i)).Add(ConnectionsOpened)
 		if i%100 == 0 {
 			c.run(b, 1, func() {})
 		}
 	}
-	quiet.Add(Publishes, 3)
+	publish(quiet, 3)
 	a := b.Answer(Query{Subject: OfUsers, User: "quiet"})
 	if len(b.users.meters) > tableSize+1 || len(a.Rows) != 1 || a.Rows[0].Totals[Publishes] != 3 || a.SinceUnixMillis <= 1e12 {
 		t.Errorf("with %d meters, the answer is %+v", len(b.users.meters), a)
@@ -90,12 +97,12 @@ func TestExitsAreBoundedAndTheirTotalsAreNot(t *testing.T) {
 func TestASumIsWholeThoughACellRanksItsPartLow(t *testing.T) {
 	c := new(clock)
 	books := []*Book{NewBook(c, nil), NewBook(c, nil)}
-	connect(books[0], "loud").Add(Publishes, 5000)
-	connect(books[1], "loud").Add(Publishes, 1)
+	publish(connect(books[0], "loud"), 5000)
+	publish(connect(books[1], "loud"), 1)
 	books[1].Exits.Note(Outlet{Name: "q", Reason: Rejected}, Dropped, 1)
 	for i := range 300 {
 		c.now += time.Millisecond
-		connect(books[1], fmt.Sprint(i)).Add(Publishes, 2)
+		publish(connect(books[1], fmt.Sprint(i)), 2)
 		books[1].Exits.Note(Outlet{Name: fmt.Sprint(i), Reason: Expired}, Dropped, 1)
 	}
 	c.now += time.Millisecond
@@ -114,19 +121,17 @@ func TestASumIsWholeThoughACellRanksItsPartLow(t *testing.T) {
 // BenchmarkAMessage counts one from its publish to its ack, on one of 4,000 connections that have a user each.
 func BenchmarkAMessage(bench *testing.B) {
 	b := NewBook(new(clock), nil)
-	channels := make([]*ChannelAccount, 4000)
+	channels := make([]*Account, 4000)
 	for i := range channels {
-		channels[i] = new(ChannelAccount)
-		channels[i].Open(connect(b, fmt.Sprint(i)))
+		channels[i] = new(Account)
+		connect(b, fmt.Sprint(i)).OpenChannel(channels[i])
 	}
 	for i := 0; bench.Loop(); i++ {
 		in, out := channels[i*7919%len(channels)], channels[i*104729%len(channels)]
-		in.Add(Publishes, 1)
-		in.Add(PublishedBytes, 100)
+		in.AddMessage(Publishes, 100)
 		in.AddForExchange("orders", 100, Routed)
-		in.Add(Confirms, 1)
-		out.Add(Deliveries, 1)
-		out.Add(DeliveredBytes, 100)
-		out.Add(Acks, 1)
+		in.Add(Confirms)
+		out.AddMessage(Deliveries, 100)
+		out.Add(Acks)
 	}
 }

@@ -206,6 +206,7 @@ func (c *Conn) Evict(done func()) {
 
 // channelFinished notes that a closed channel has no work left.
 func (c *Conn) channelFinished(ch *Channel) {
+	c.account.CloseChannel(&ch.counts.Account)
 	c.channels = slices.DeleteFunc(c.channels, func(other *Channel) bool { return other == ch })
 	c.finishClosing()
 }

@@ -16,20 +16,26 @@ func (b *Broker) Traffic() *traffic.Book { return b.opts.Traffic }
 // Introduce says who the connection is, for lists of drops and of busy clients. It counts as the opening of a connection.
 func (c *Conn) Introduce(name, givenName string) {
 	c.account.Client = &traffic.Client{User: c.user, Connection: name, GivenName: givenName}
-	c.account.Add(traffic.ConnectionsOpened, 1)
+	c.account.Add(traffic.ConnectionsOpened)
 }
 
 // Traffic returns the connection's figures, with those of the channels that it has closed.
 func (c *Conn) Traffic() (traffic.Figures, *traffic.Client) {
-	return c.b.opts.Traffic.Read(&c.account.Meter), c.account.Client
+	return c.account.Read(func(yield func(*traffic.Account) bool) {
+		for _, ch := range c.channels {
+			if !yield(&ch.counts.Account) {
+				return
+			}
+		}
+	}), c.account.Client
 }
 
 // Traffic returns the channel's figures.
-func (ch *Channel) Traffic() traffic.Figures { return ch.b.opts.Traffic.Read(&ch.counts.Meter) }
+func (ch *Channel) Traffic() traffic.Figures { return ch.counts.Read(nil) }
 
 // counts is the part of a channel that counts what its client does.
 type counts struct {
-	traffic.ChannelAccount
+	traffic.Account
 	conn *Conn
 	// gotFrom is the queue of the last basic.get.
 	gotFrom struct {
@@ -40,16 +46,15 @@ type counts struct {
 
 func (n *counts) open(c *Conn) {
 	n.conn = c
-	n.Open(&c.account)
+	c.account.OpenChannel(&n.Account)
 	if c.account.Client.Connection != "" {
-		n.Add(traffic.ChannelsOpened, 1)
+		n.Add(traffic.ChannelsOpened)
 	}
 }
 
 // published counts a message as it arrives.
 func (n *counts) published(m amqp.Message) {
-	n.Add(traffic.Publishes, 1)
-	n.Add(traffic.PublishedBytes, uint64(len(m.Body())))
+	n.AddMessage(traffic.Publishes, len(m.Body()))
 }
 
 // answered counts what became of a message that the channel has accepted.
@@ -68,7 +73,7 @@ func (n *counts) answered(msg *publisher.Message, f publisher.Fate) {
 		if msg.Mandatory {
 			outcome, fate = traffic.ReturnedUnroutable, traffic.Refused
 		}
-		n.Add(outcome, 1)
+		n.Add(outcome)
 		n.AddForExchange(form.View(exchange), len(body), outcome)
 		n.noteExit(msg.Payload, traffic.Unroutable, fate)
 	case msg.WasRefused:
@@ -82,7 +87,7 @@ func (n *counts) answered(msg *publisher.Message, f publisher.Fate) {
 		return
 	}
 	if !msg.Unconfirmed && !msg.Committing {
-		n.Add(traffic.Confirms, 1)
+		n.Add(traffic.Confirms)
 	}
 }
 
@@ -96,10 +101,9 @@ func (n *counts) noteExit(m amqp.Message, why traffic.Reason, fate traffic.Fate)
 }
 
 func (n *counts) delivered(d *Delivery) {
-	n.Add(traffic.Deliveries, 1)
-	n.Add(traffic.DeliveredBytes, uint64(len(d.Message.Body())))
+	n.AddMessage(traffic.Deliveries, len(d.Message.Body()))
 	if d.Redelivered {
-		n.Add(traffic.Redeliveries, 1)
+		n.Add(traffic.Redeliveries)
 	}
 }
 
@@ -112,16 +116,16 @@ func (n *counts) got(q *meta.Queue, d *Delivery) {
 func (n *counts) settled(e *entry, o queue.Outcome) {
 	switch o {
 	case queue.Ack:
-		n.Add(traffic.Acks, 1)
+		n.Add(traffic.Acks)
 	case queue.Reject:
-		n.Add(traffic.Rejects, 1)
+		n.Add(traffic.Rejects)
 		if e.consumer != nil {
 			n.blame(e.consumer.queue.Name, traffic.Rejected)
 		} else if e.delivery.Group() == n.gotFrom.group {
 			n.blame(n.gotFrom.name, traffic.Rejected)
 		}
 	default:
-		n.Add(traffic.Requeues, 1)
+		n.Add(traffic.Requeues)
 	}
 }
 

@@ -19,7 +19,7 @@ var errDefaultExchange = amqp.Errorf(amqp.AccessRefused, "operation not permitte
 
 // DeclareExchange is exchange.declare.
 func (ch *Channel) DeclareExchange(d ExchangeDeclare, done func(*amqp.Error)) {
-	ch.counts.Add(traffic.RoutingChanges, 1)
+	ch.counts.Add(traffic.RoutingChanges)
 	ch.changeRouting(done, func(done func(*amqp.Error)) {
 		x := meta.Exchange{
 			VHost: ch.conn.vhost, Name: cleanName(d.Name), Type: d.Type,
@@ -100,7 +100,7 @@ func (ch *Channel) DeleteExchange(name string, ifUnused bool, done func(*amqp.Er
 // DeleteExchangeIf is DeleteExchange for an exchange that must be as expected. If it is not, unmet says so.
 func (ch *Channel) DeleteExchangeIf(name string, ifUnused bool, expected meta.Expected, done func(unmet error, refusal *amqp.Error)) {
 	var unmet error
-	ch.counts.Add(traffic.RoutingChanges, 1)
+	ch.counts.Add(traffic.RoutingChanges)
 	ch.changeRouting(func(refusal *amqp.Error) { done(unmet, refusal) }, func(done func(*amqp.Error)) {
 		name, vhost := cleanName(name), ch.conn.vhost
 		switch err := ch.conn.may(auth.Configure, anExchange, name); {
@@ -124,7 +124,7 @@ func (ch *Channel) DeleteExchangeIf(name string, ifUnused bool, expected meta.Ex
 
 // Bind is queue.bind or exchange.bind. Once it is answered, every node routes by the binding.
 func (ch *Channel) Bind(b Binding, done func(*amqp.Error)) {
-	ch.counts.Add(traffic.RoutingChanges, 1)
+	ch.counts.Add(traffic.RoutingChanges)
 	ch.changeRouting(done, func(done func(*amqp.Error)) {
 		binding, err := ch.topology.checkBinding(b)
 		err = cmp.Or(err, amqp.CheckArguments(b.Args))
@@ -138,7 +138,7 @@ func (ch *Channel) Bind(b Binding, done func(*amqp.Error)) {
 
 // Unbind is queue.unbind or exchange.unbind. It succeeds if there is no such binding.
 func (ch *Channel) Unbind(b Binding, done func(*amqp.Error)) {
-	ch.counts.Add(traffic.RoutingChanges, 1)
+	ch.counts.Add(traffic.RoutingChanges)
 	ch.perform(done, func(done func(*amqp.Error)) {
 		binding, err := ch.topology.checkBinding(b)
 		err = cmp.Or(err, amqp.CheckArguments(b.Args))

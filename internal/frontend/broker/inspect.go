@@ -25,7 +25,7 @@ type QueueDescription struct {
 
 // DescribeQueue is DeclareQueue with a fuller answer. So even a passive one needs some permission for the queue.
 func (ch *Channel) DescribeQueue(d QueueDeclare, done func(_ QueueDescription, created bool, _ *amqp.Error)) {
-	ch.counts.Add(traffic.QueueDeclares, 1)
+	ch.counts.Add(traffic.QueueDeclares)
 	var created bool
 	operate(ch, func(q QueueDescription, err *amqp.Error) { done(q, created, err) }, func(done answer[QueueDescription]) {
 		if err := ch.conn.mayDescribe(d.Name); d.Passive && err != nil {

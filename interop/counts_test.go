@@ -116,7 +116,8 @@ func TestEveryWayOutIsCountedByReason(t *testing.T) {
 	wantLine(t, h.command(t, "explain", "short"), `queue short +maxlen +7 `)
 	wantEqual(t, "the metrics", sumOfMetric(t, h, `drover_messages_dropped_total{reason="maxlen"}`), 7)
 
-	h.drain(t, h.node(1))
+	wantLine(t, h.command(t, "drain", "n2"), `Record 1: drain of n2.*done.\n +Moved: +\d+ of \d+ copies(?s:.*)Confirm p99 before: +\d(?s:.*)Drained n2`)
+	h.gone["n2"] = true
 	awaitEqual(t, "the drops after a drain", rows, want)
 	before, _ := dropsAt(t, a)
 	gateway := h.named("n2")
@@ -171,7 +172,7 @@ func TestTheLoudestClientsAreFoundAndATeamSeesOnlyItself(t *testing.T) {
 	dial(t, urls["quiet"]).send("amq.topic", "k", "a")
 	flood := dial(t, urls["flood"]).another()
 	for range 2000 {
-		must(t, flood.Publish("amq.fanout", "secret.key", false, false, text("0123456789")))
+		must(t, flood.Publish("amq.fanout", "secret.key", false, false, amqp.Publishing{Body: make([]byte, 1000)}))
 	}
 	for range 10 {
 		c := dial(t, urls["churn"])
@@ -184,11 +185,11 @@ func TestTheLoudestClientsAreFoundAndATeamSeesOnlyItself(t *testing.T) {
 			return "none"
 		}
 		r := doc.Rows[0]
-		return fmt.Sprint(r.Client.User, " ", r.Channel, r.Totals["publish"], r.Totals["publish_bytes"], r.Totals["queue_declared"], r.Totals["connection_created"])
+		return fmt.Sprint(r.Client.User, " ", r.Channel, r.Totals["publish"], r.Totals["publish_bytes"]/1e6, r.Totals["queue_declared"], r.Totals["connection_created"])
 	}
 	want := map[string]string{
-		"of=connections": "flood 0 2000 20000 0 1", "of=channels": "flood 2 2000 20000 0 0", "of=exchanges": "flood 0 2000 20000 0 0",
-		"of=users&by=declares": "churn 0 0 0 10 10", "of=connections&user=quiet": "quiet 0 1 1 0 1", "of=users&by=rejects": "none",
+		"of=connections": "flood 0 2000 2 0 1", "of=channels": "flood 2 2000 2 0 0", "of=exchanges": "flood 0 2000 2 0 0",
+		"of=users&by=declares": "churn 0 0 0 10 10", "of=connections&user=quiet": "quiet 0 1 0 0 1", "of=users&by=rejects": "none",
 	}
 	got := maps.Clone(want)
 	for query := range want {
@@ -200,7 +201,7 @@ func TestTheLoudestClientsAreFoundAndATeamSeesOnlyItself(t *testing.T) {
 	wantLine(t, h.command(t, "top"), `(?s)USER .*\nflood .*CONNECTION .*EXCHANGE .*\namq.fanout `)
 
 	team := api(as(string(a), "quiet", "secret", ""))
-	wantEqual(t, "the busiest for a team", first(team, "of=connections"), "quiet 0 1 1 0 1")
+	wantEqual(t, "the busiest for a team", first(team, "of=connections"), "quiet 0 1 0 0 1")
 	for _, path := range []string{"/v1/drops", "/v1/top?of=exchanges", "/v1/top?of=users", "/v1/top?of=channels"} {
 		if _, page := fetchText(t, string(team)+path); strings.Contains(page, "flood") || strings.Contains(page, "secret.key") || !strings.Contains(page, "quiet") {
 			t.Errorf("%s shows a team: %s", path, page)

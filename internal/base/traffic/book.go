@@ -162,10 +162,10 @@ func (a *Account) Add(c Count) {
 }
 
 // AddMessage counts one of Publishes or Deliveries, with its size.
-func (a *Account) AddMessage(c Count, bodyBytes int) {
+func (a *Account) AddMessage(c Count, sizeBytes int) {
 	a.prepare()
 	a.add(c, 1)
-	a.add(c+1, uint64(bodyBytes))
+	a.add(c+1, uint64(sizeBytes))
 }
 
 func (a *Account) add(c Count, n uint64) {
@@ -192,7 +192,7 @@ func (a *Account) prepare() {
 }
 
 // AddForExchange counts a message that an exchange has taken, and what became of it.
-func (a *Account) AddForExchange(exchange string, bodyBytes int, outcome Count) {
+func (a *Account) AddForExchange(exchange string, sizeBytes int, outcome Count) {
 	b, x := a.book, a.exchange
 	if x == nil || x.isGone || x.name.Name != exchange {
 		x = b.exchanges.find(b, Name{a.vhost.name.VHost, exchange})
@@ -200,7 +200,7 @@ func (a *Account) AddForExchange(exchange string, bodyBytes int, outcome Count) 
 	}
 	x.enter(b.windows.number)
 	x.totals[Publishes]++
-	x.totals[PublishedBytes] += uint64(bodyBytes)
+	x.totals[PublishedBytes] += uint64(sizeBytes)
 	x.totals[outcome]++
 	if x.client != a.Client {
 		x.client = a.Client

@@ -54,7 +54,7 @@ func (n *counts) open(c *Conn) {
 
 // published counts a message as it arrives.
 func (n *counts) published(m amqp.Message) {
-	n.AddMessage(traffic.Publishes, len(m.Body()))
+	n.AddMessage(traffic.Publishes, len(m))
 }
 
 // answered counts what became of a message that the channel has accepted.
@@ -62,19 +62,18 @@ func (n *counts) answered(msg *publisher.Message, f publisher.Fate) {
 	if msg.Payload == nil {
 		return
 	}
-	exchange, _, _, body := msg.Payload.Parts()
 	switch {
 	case f == publisher.Saved && msg.Terms.Options&queue.IsResult != 0:
 		return // A transaction has sent it twice: to ask its queues, and now to store it.
 	case f == publisher.Saved:
-		n.AddForExchange(form.View(exchange), len(body), traffic.Routed)
+		n.AddForExchange(msg.Exchange, msg.SizeBytes, traffic.Routed)
 	case f == publisher.Unroutable:
 		outcome, fate := traffic.DroppedUnroutable, traffic.Dropped
 		if msg.Mandatory {
 			outcome, fate = traffic.ReturnedUnroutable, traffic.Refused
 		}
 		n.Add(outcome)
-		n.AddForExchange(form.View(exchange), len(body), outcome)
+		n.AddForExchange(msg.Exchange, msg.SizeBytes, outcome)
 		n.noteExit(msg.Payload, traffic.Unroutable, fate)
 	case msg.WasRefused:
 		n.failed(msg.Payload)
@@ -101,7 +100,7 @@ func (n *counts) noteExit(m amqp.Message, why traffic.Reason, fate traffic.Fate)
 }
 
 func (n *counts) delivered(d *Delivery) {
-	n.AddMessage(traffic.Deliveries, len(d.Message.Body()))
+	n.AddMessage(traffic.Deliveries, len(d.Message))
 	if d.Redelivered {
 		n.Add(traffic.Redeliveries)
 	}

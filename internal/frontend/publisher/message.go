@@ -39,6 +39,7 @@ type Request struct {
 	Number                uint64 // at the channel's gate
 	Wait                  uint64 // among the connection's waits, or zero
 	SizeBytes             int
+	Exchange              string // as published, so that counting the answer need not read the message
 	Mandatory, Committing bool
 	// Unconfirmed says that nobody would hear a nack.
 	Unconfirmed bool

@@ -108,7 +108,7 @@ async function aDeadNodeSaysWhenItsRepairStartsAndItsDrainIsKept() {
   await page.reload();
   await see(`The drain of ${dead}`);
   await see(/^\d+ at \d+:\d\d:\d\d/, page.locator(".record"));
-  await page.locator("#progress .trace").first().waitFor();
+  await page.locator("#progress .trace").first().waitFor({ state: "attached" }); // A flat line has no height.
   assert.ok(await traced() >= before);
   await picture("drain-record");
 }

@@ -148,14 +148,6 @@ func (c *Client) confirmAbsence(q *meta.Queue, notFound error, done func(error))
 	})
 }
 
-// Guess implements session.Directory, for the queues of this node's placement groups.
-func (c *Client) Guess(g ident.Group) []ident.Node {
-	if q := c.Like(g); q != nil {
-		return q.Desired
-	}
-	return nil
-}
-
 // Locate says which nodes may hold a group, the likely leader first. Gone is
 // committed proof of deletion. No nodes and not gone means "don't know".
 func (c *Client) Locate(g ident.Group, done func(nodes []ident.Node, gone bool)) {

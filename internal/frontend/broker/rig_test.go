@@ -257,8 +257,6 @@ func (n *node) Locate(g ident.Group, done func([]ident.Node, bool)) {
 	n.loop.Post(func() { done([]ident.Node{n.r.nodes[0].mesh.Self()}, g == n.gone) })
 }
 
-func (n *node) Guess(ident.Group) []ident.Node { return nil }
-
 func (n *node) CheckSeal(_ ident.Group, _ uint64, done func(bool)) {
 	n.loop.Post(func() { done(!n.r.refusesEnds) })
 }

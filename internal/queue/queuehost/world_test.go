@@ -221,8 +221,6 @@ func (n *node) Locate(_ ident.Group, done func([]ident.Node, bool)) {
 	n.loop.After(time.Millisecond, func() { done(n.w.members(), n.w.deleted) })
 }
 
-func (n *node) Guess(ident.Group) []ident.Node { return nil }
-
 func (n *node) CheckSeal(_ ident.Group, _ uint64, done func(bool)) {
 	n.loop.After(time.Millisecond, func() { done(true) })
 }

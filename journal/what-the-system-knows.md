@@ -71,8 +71,12 @@ The simulator counts a piece of work as one sync, and a real one may have two. S
 | leaver | 0.7 s | | 10.3 |
 | | 1.2 s | 30.2 | **14.6** |
 
-**A leaver whose syncs take over about a second still misses the aim, and must.** `drain` promises that a node which runs holds no message. Its erasure has six steps that must reach the disk in order: the sync under way, the tombstones,
-the end of the old segment, a manifest without it, the catalogs' removal, and the files'. So the roofline is six of its syncs. Its copies have moved within a second, and status names it meanwhile.
+**A leaver whose syncs take over about 0.7 s still misses the aim.** `drain` promises that a node which runs holds no message. Its erasure has six steps that must reach the disk in order: the sync under way, the tombstones,
+the end of the old segment, a manifest without it, the catalogs' removal, and the files'. So the roofline is six of its syncs. A real node takes twelve, since a new segment and its catalog need syncs of their own.
+Its copies have moved within a second, and status names it meanwhile.
+
+I tried [to begin the new segment at once](what-the-system-knows.patch), so that those syncs overlap the first. With syncs of 0.7 s that took 8.3 and 9.5 s, against 10.3. With 1.2 s it took 6.5 and 7.5 s, but a trace showed why:
+the drain had ended before the old segment was deleted. The log's wait for the new file had presumably made the leaver count as down. A drain that ends sooner because it erases less is no gain, so that was taken back.
 
 ## What is left
 

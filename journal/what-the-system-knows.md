@@ -44,11 +44,11 @@ A witness whose disk has hung for 7 s is now left out, as a dead one is.
 
 ## Drains
 
-These are the worst of three seeds of `TestAHalfDeadNodeStopsNoDrain` with `-drain-sweep 3`, in simulated seconds. The aim is 10. The other 12 faults took 6.1 s at most in any role, and so did every fault of a target.
+These are the worst of three seeds of `TestAHalfDeadNodeStopsNoDrain` with `-drain-sweep 3`, in simulated seconds. The aim is 10. Beforehand the other 12 faults took 6.1 s at most in any role, and so did every fault of a target.
 
 | role | syncs of | before | now |
 |---|---|---|---|
-| bystander | 4 s | 16.1 | under 10 |
+| bystander | 4 s | 16.1 | 2.3 |
 | leaver | 0.7 s | 8.9 | 4.5 |
 | | 1.2 s | 15.1 | 7.4 |
 | | 1.8 s | 21.1 | **11.1** |
@@ -80,6 +80,8 @@ the drain had ended before the old segment was deleted. The log's wait for the n
 
 ## What is left
 
+- **A bystander whose link is capped at 64 KiB/s took 11.3 s in one seed of nine,** and 5.1 s at most in the others. That seed took 2.6 s at `3ab8743b`, and 11.3 s just before this work, so another change in between has moved it.
+  The link carries the node's usual load, so it is not named, and it leads a queue whose new copy cannot catch up through it. Its leaders were taken over 8 s into the drain. Only the sweep plays that seed, and it fails there.
 - A voter whose syncs take seconds sets the pace of a queue that has lost another copy.
 - Stops and quotas are measured only on Linux. A quota that all nodes share is never a fault.
 - The flag for a hung load, and the two figures in a peer's answer, do not wait for cluster version 6. v0.6.0 skips both, and nothing stores them.

@@ -80,6 +80,7 @@ the drain had ended before the old segment was deleted. The log's wait for the n
 
 ## What is left
 
+- If the only possible target is [always over 3 s behind](bugs/stale-copy-is-promoted.md), the drain of a busy queue waits for it to be mended.
 - **A bystander whose link is capped at 64 KiB/s took 11.3 s in one seed of nine,** and 5.1 s at most in the others. That seed took 2.6 s at `3ab8743b`, and 11.3 s just before this work, so another change in between has moved it.
   The link carries the node's usual load, so it is not named, and it leads a queue whose new copy cannot catch up through it. Its leaders were taken over 8 s into the drain. Only the sweep plays that seed, and it fails there.
 - A voter whose syncs take seconds sets the pace of a queue that has lost another copy.

@@ -444,6 +444,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [backup-of-the-first-node-lacks-messages](backup-of-the-first-node-lacks-messages.md) | A queue that was restored from "the backup of any node" lacked confirmed messages, and nothing said so. |
 | [backup-trusts-a-lost-hold](backup-trusts-a-lost-hold.md) | A complete backup could lack a dead letter whose queue lost its hold and was then deleted. |
 | [bindings-lost-in-silence](bindings-lost-in-silence.md) | Status did not say that queues had been taken back without their bindings, although messages for them were being dropped. |
+| [stale-copy-is-promoted](stale-copy-is-promoted.md) | A copy that was seconds behind replaced a sound one. |
 | [blackout-after-a-move-makes-a-ttl-late](blackout-after-a-move-makes-a-ttl-late.md) | A TTL ended late if a blackout followed its queue's move. |
 | [blackout-waits-for-a-dead-learner](blackout-waits-for-a-dead-learner.md) | After a blackout, a queue that was in the middle of a move waits for a learner that had died before. |
 | [blackout-waits-for-long-dead-nodes](blackout-waits-for-long-dead-nodes.md) | After a blackout, a queue waited for a node that had died long before, although two of its three copies were back. |

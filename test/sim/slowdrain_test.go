@@ -235,6 +235,21 @@ func TestADrainEndsIfOnlyASlowNodeCanTakeTheCopies(t *testing.T) {
 	}, largeSegments)
 }
 
+// The ledger fails the scene if a copy is promoted without what was committed 3 s before.
+func TestATargetThatIsAlwaysSecondsBehindReplacesNoSoundCopy(t *testing.T) {
+	stage(t, max(*drainSweep, 1), 3, 3, func(s scene) {
+		r := s.prepareReplacement(1)
+		syncsOf(4*time.Second).strike(s.cluster, r.targets[0])
+		s.pass(12 * time.Second)
+		s.drain(r.leaver)
+		s.pauseMoves(false)
+		s.pass(40 * time.Second)
+		status := s.status()
+		names := func(b meta.Blocked) bool { return slices.Contains(b.Nodes, r.targets[0].name) }
+		s.expect(status != nil && slices.ContainsFunc(status.Blocked, names), "the status is %+v", status)
+	}, largeSegments)
+}
+
 func TestADrainEndsIfAllDisksAreSlow(t *testing.T) {
 	eachFault(t, slowDisks, func(s scene, fault halfDeath) {
 		r := s.prepareReplacement(2)

@@ -25,6 +25,8 @@ const (
 	reloadBytesPerSecond = 32 << 20
 	// promptLagMax is the most by which a copy may lag, and be handed the leadership while a quicker one could take it.
 	promptLagMax = 500 * time.Millisecond
+	// staleMax is how old an entry may be that a copy lacks when it is promoted. A voter that is further behind would leave no copy to spare.
+	staleMax = 3 * time.Second
 	// slowerFactor is by how much a copy must be slower than the quickest voter. Otherwise all are slow together.
 	slowerFactor = 4
 )
@@ -36,14 +38,36 @@ type holdUp struct {
 	lacked  uint64 // entries, at that time
 	// named says that the wait has been too long, and accepted that the move goes on all the same, until it next changes.
 	named, accepted bool
+	// marks say what the leader had applied at some moments of the last staleMax, in order.
+	marks []mark
+}
+
+type mark struct {
+	at      time.Duration
+	applied uint64
+}
+
+// owed returns an entry that is no earlier than any which was applied staleMax ago.
+func (up *holdUp) owed(now time.Duration, applied uint64) uint64 {
+	if i := slices.IndexFunc(up.marks, func(m mark) bool { return now-m.at <= staleMax }); i >= 0 {
+		return up.marks[i].applied
+	}
+	return applied
+}
+
+func (up *holdUp) noteApplied(now time.Duration, applied uint64) {
+	up.marks = slices.DeleteFunc(up.marks, func(m mark) bool { return now-m.at > staleMax })
+	if last := len(up.marks) - 1; last < 0 || now-up.marks[last].at >= staleMax/30 {
+		up.marks = append(up.marks, mark{now, applied})
+	}
 }
 
 // isReady reports whether a live member can be counted on in the next step.
-func (w *group) isReady(g *multiraft.Replica, m member.Member, h multiraft.Health) bool {
+func (w *group) isReady(g *multiraft.Replica, m member.Member, h multiraft.Health, now time.Duration) bool {
 	switch {
 	case h.CaughtUp:
 		return true
-	case !h.Trailing || h.Match < w.changedIndex:
+	case !h.Trailing || h.Match < w.changedIndex, !m.Voter && h.Match < w.holdUp.owed(now, g.Applied()):
 		return false
 	}
 	return m.MayVote() || w.holdUp.accepted || !isSlower(g, m, h)
@@ -123,6 +147,7 @@ func lackedBy(g *multiraft.Replica, m member.Member) uint64 {
 
 func (s *Steward) waitFor(w *group, g *multiraft.Replica, m member.Member, isSettled bool) {
 	up, waited := &w.holdUp, s.waitedFor(w, g, m)
+	up.noteApplied(s.loop.Now(), g.Applied())
 	if isSettled {
 		up.accepted = up.accepted || waited >= holdUpMax || s.node(m.Node).Sick
 		return

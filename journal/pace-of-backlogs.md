@@ -70,7 +70,7 @@ The deep rows are three runs each, in turn with v0.5.0. The host withheld at mos
 - **A live leaver.** A checked copy of the 4 GB took 3.6 and 3.7 s after those runs, and 2.8 s after the one without load. So the move takes 1.03 to 1.06 times that copy. Three times v0.5.0's worst rate would be 2.8 s:
   all of the leaver's three cores at the copy's best, with its clients and its erasure for free. Only a cheaper byte could reach it, such as TLS in the kernel. The checked copy costs 2.7 to 3.0 s of CPU for a GB, and the rest is the leaver's erasure and the loops.
 - **Small backlogs.** The newcomer's three cores take in about 1,000 MB/s of small files, so 2 GB need 2.1 s. Each copy also costs 1.5 ms of steps, partly on the loops that clients use. Steps and bytes share one tolerance of 30%, so either the time or the p99 gives way.
-- **`headline`.** Its 2.7 GB are spread over so many pairs of nodes that a raw copy is over in 0.26 s. The same drain without any backlog takes 2.2 to 4.0 s, which includes finding the dead and the frozen node. So the steps bound it on one machine, and not the bytes.
+- **`headline`.** Its 2.7 GB are spread over so many pairs of nodes that a raw copy is over in 0.26 s. `drain-rack-dead`, which is much the same without a backlog, has taken 2.2 to 4.0 s. So the steps bound it on one machine, and not the bytes.
   At full size, with a link and a disk for each node, the ratio has not been measured.
 
 ## Faults

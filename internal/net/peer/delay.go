@@ -106,28 +106,36 @@ const (
 type lag struct {
 	// value is the recent peak of current.
 	value time.Duration
-	// current is the median of the links' latest waits (pace.excess), if that has lasted for two beats.
-	current    time.Duration
-	lastMedian time.Duration
-	peak       delay
-	scratch    []time.Duration
+	// current goes by each link's latest wait (pace.excess), and standing by its least since the last beat.
+	current, standing lastingMedian
+	peak              delay
+}
+
+// lastingMedian is the median of the links' waits, as far as that has lasted for two beats.
+type lastingMedian struct {
+	value, last time.Duration
+	waits       []time.Duration // of this beat
+}
+
+func (m *lastingMedian) endBeat() {
+	var median time.Duration
+	if len(m.waits) > 0 {
+		slices.Sort(m.waits)
+		median = m.waits[(len(m.waits)-1)/2]
+	}
+	m.value, m.last, m.waits = min(median, m.last, lagMax), median, m.waits[:0]
 }
 
 // update runs at each beat.
 func (g *lag) update(links []*link, now time.Duration) {
-	g.scratch = g.scratch[:0]
 	for _, k := range links {
 		if k.pace.excessAt != 0 && now-k.pace.excessAt < delayMemory {
-			g.scratch = append(g.scratch, k.pace.excess)
+			g.current.waits, g.standing.waits = append(g.current.waits, k.pace.excess), append(g.standing.waits, k.pace.takeLeast())
 		}
 	}
-	var median time.Duration
-	if len(g.scratch) > 0 {
-		slices.Sort(g.scratch)
-		median = g.scratch[(len(g.scratch)-1)/2]
-	}
-	g.current, g.lastMedian = min(median, g.lastMedian, lagMax), median
-	g.peak.note(now, g.current)
+	g.current.endBeat()
+	g.standing.endBeat()
+	g.peak.note(now, g.current.value)
 	g.value = g.peak.value(now)
 }
 
@@ -138,4 +146,8 @@ func (g *lag) allowance() time.Duration {
 
 // Lag is how much longer than they need this node's round trips take in general, by
 // the latest of each link.
-func (m *Mesh) Lag() time.Duration { return m.lag.current }
+func (m *Mesh) Lag() time.Duration { return m.lag.current.value }
+
+// StandingLag is as much of Lag as even the quickest recent round trips have had. That is a line which never
+// empties, and not a node that stands still now and then, which sending less would not help.
+func (m *Mesh) StandingLag() time.Duration { return m.lag.standing.value }

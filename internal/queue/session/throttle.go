@@ -8,7 +8,7 @@ import (
 
 const (
 	throttlePeriod = 250 * time.Millisecond
-	// lagTarget is the peer.Mesh.Lag above which a node sends less. It is far above any
+	// lagTarget is the peer.Mesh.StandingLag above which a node sends less. It is far above any
 	// healthy one, and well below those at which a peer is taken for dead.
 	lagTarget = 200 * time.Millisecond
 	// calmAfter is how long after a cut the limit may grow quickly, if nobody is held back by it.

@@ -44,6 +44,14 @@ func (u *uneven) offer(length, roundTrip time.Duration) {
 	}
 }
 
+// stutter offers messages for 0.4 s, of which the node's loop stands still for the first part.
+func (u *uneven) stutter(stall, roundTrip time.Duration) {
+	u.via.loop.Pause()
+	u.offer(stall, roundTrip)
+	u.via.loop.Resume()
+	u.offer(400*time.Millisecond-stall, roundTrip)
+}
+
 // behind is for how long the busy queue's oldest message has waited.
 func (u *uneven) behind() time.Duration {
 	return time.Duration(len(u.busy.sentAt)-len(u.busy.fates)) * time.Millisecond / time.Duration(u.perMilli)
@@ -73,15 +81,24 @@ func TestABusyQueueGetsItsRateThroughAStarvedNode(t *testing.T) {
 				t.Fatal("the slow second did not narrow the door")
 			}
 			for range 12 {
-				stall := time.Duration(u.Rand().IntN(120)) * time.Millisecond
-				u.via.loop.Pause()
-				u.offer(stall, roundTrip)
-				u.via.loop.Resume()
-				u.offer(400*time.Millisecond-stall, roundTrip)
+				u.stutter(time.Duration(u.Rand().IntN(120))*time.Millisecond, roundTrip)
 			}
 			if u.behind() > 200*time.Millisecond || u.via.Sessions.IsOverloaded() {
 				t.Errorf("the busy queue is %v behind, and the door is narrow: %v", u.behind(), u.via.Sessions.IsOverloaded())
 			}
 		})
+	}
+}
+
+// Each stall makes the round trips under way as long as those of a full network. Between stalls they are quick.
+func TestANodeThatStandsStillNowAndThenDoesNotThrottleItself(t *testing.T) {
+	const roundTrip = 20 * time.Millisecond
+	u := newUneven(t, 18_000)
+	u.offer(time.Second, roundTrip)
+	for range 15 {
+		u.stutter(260*time.Millisecond, roundTrip)
+	}
+	if u.behind() > 500*time.Millisecond {
+		t.Errorf("the busy queue is %v behind", u.behind())
 	}
 }

@@ -51,5 +51,31 @@ The third change is what opens the door again: before it, the door stayed narrow
 The first change had also broken `TestQuietChannelsAreServedAtOnceBesideAFlood`, for two seeds of eight. With a wider door the throttle held the flood back, so nobody waited at the door, and it opened. It now stays narrow while the sending account is spent.
 **The price is that quiet clients wait up to half as long again under real overload,** where a pass through the least width takes over 33 ms. One of twelve seeds of that scene takes 251 ms, against its limit of 250.
 
-**What is left.** A loop that stands still for a third of the time can still leave its busiest queue seconds behind. Nodes can go on bidding at up to twice the target, for as long as the cluster is full. A cluster that is both distant and full is used to little over half of its capacity.
+## The last row was the throttle
+
+With stalls of up to 280 ms, for 35% of the time, the queue still fell behind, and often with the door open. [The throttle](overload.md) went by each link's latest round trip at a heartbeat, and a heartbeat is overdue right after a stall.
+So two stalls in a row looked like a full network. It now goes by each link's quickest round trip since the last heartbeat, as CoDel does.
+
+| three round trips and three seeds | scenes that end over 1 s behind | the worst at any reading |
+|---|---|---|
+| before | 3 of 9 | 10 s |
+| the door leaves a single stall out of its rate, and nothing else | 6 of 9 | 11 s |
+| **the quickest round trips** | 0 | 1.8 s |
+| both | 0 | 2.0 s |
+
+My first guess was the second row, since a stall does make the door's rate too low. It was dropped. The four scenes of real overload in `overload_test.go` pass on nine seeds, with the change and without it.
+
+## Under real overload
+
+This is `scenarios/overload.yaml` for 8 s on a 32-core machine, three times in turn, before the change of the throttle. The host withheld 6, 13 and 3 s of CPU from the old door's runs, and 38, 2 and 3 s from the new one's.
+
+| | the old door | the new |
+|---|---|---|
+| quiet clients' p50, ms | 623, 183, 270 | 283, 215, 252 |
+| their p99, ms | 4,489, 668, 1,073 | 2,261, 1,049, 1,253 |
+| µs for a message | 158, 103, 115 | 101, 86, 98 |
+
+The ranges overlap, and **both miss the 250 ms** by far.
+
+**What is left.** Nodes can go on bidding at up to twice the target, for as long as the cluster is full. A cluster that is both distant and full is used to little over half of its capacity.
 A consumer's prefetch still bounds its own rate: 256 messages in 80 ms are 3,200 a second.

@@ -2,9 +2,9 @@ package gateway
 
 import "github.com/drover-mq/drover/internal/net/socket"
 
-// joinPoller hands a connection without TLS to the server's poller, if it has one.
+// joinPoller hands a connection without TLS to the server's poller, if it has one. A device stays out: its reader would need a second stack.
 func (c *conn) joinPoller() error {
-	if sock, plain := c.sock.(*socket.Conn); plain && c.server.opts.Poller != nil {
+	if sock, plain := c.sock.(*socket.Conn); plain && c.server.opts.Poller != nil && c.device == nil {
 		return c.server.opts.Poller.Adopt(sock)
 	}
 	return nil

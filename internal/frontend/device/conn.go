@@ -206,7 +206,7 @@ func (c *Conn) serve(r request) {
 	case mqtt.PubAck:
 		c.acknowledge(r.ID)
 	case mqtt.PubRel:
-		delete(c.publishes.unreleased, r.ID)
+		c.publishes.unreleased.remove(r.ID)
 		c.answer(mqtt.Answer(mqtt.PubComp, r.ID))
 	case mqtt.PingReq:
 		c.answer([]byte(mqtt.PingResp))

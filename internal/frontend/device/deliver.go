@@ -29,8 +29,9 @@ type deliveries struct {
 	pageAwaits int
 	afterPage  func()
 	// readings wait for the retained messages of earlier subscriptions.
-	readings  []func()
-	isReading bool
+	readings       []meta.RetainedQuery
+	waitingFilters int // of those
+	isReading      bool
 }
 
 // Deliver implements broker.Sink.
@@ -124,17 +125,14 @@ func (c *Conn) sendRetained(filters []meta.Subscription, subAck []byte, done fun
 	case !ds.isReading:
 		ds.isReading = true
 		c.readRetained(query, answer)
-	case len(ds.readings) < readingsMax:
-		ds.readings = append(ds.readings, func() { c.readRetained(query, func() {}) })
+	case ds.waitingFilters+len(filters) <= meta.SubscriptionsMax:
+		ds.readings, ds.waitingFilters = append(ds.readings, query), ds.waitingFilters+len(filters)
 		answer()
 	default:
 		c.fail(errUnread)
 		done()
 	}
 }
-
-// readingsMax bounds the SUBSCRIBE packets whose retained messages wait for a client to take earlier ones.
-const readingsMax = meta.SubscriptionsMax
 
 var errUnread = amqp.Errorf(amqp.PreconditionFailed, "the client goes on subscribing, and does not acknowledge the retained messages that it has been sent").AsMistake()
 
@@ -166,8 +164,8 @@ func (c *Conn) readNextRetained() {
 		return
 	}
 	next := ds.readings[0]
-	ds.readings = ds.readings[1:]
-	next()
+	ds.readings, ds.waitingFilters = ds.readings[1:], ds.waitingFilters-len(next.Filters)
+	c.readRetained(next, func() {})
 }
 
 func (c *Conn) sendPage(matches []meta.RetainedMatch) {

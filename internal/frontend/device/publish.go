@@ -22,11 +22,23 @@ type publishes struct {
 	unanswered  []publish
 	answeredTag uint64
 	// unreleased has the identifiers of those with QoS 2, until their PUBREL.
-	unreleased map[uint16]bool
+	unreleased *idSet // nil until the first
 	// refusal is the reason for the answer that comes next, if it has one.
 	refusal *amqp.Error
 	// hasLostOne says that one which asked for an answer will get none, and so neither will any later.
 	hasLostOne bool
+}
+
+// idSet is a set of packet identifiers. It takes 8 KiB however many a client leaves in it.
+type idSet [1 << 16 / 64]uint64
+
+func (s *idSet) has(id uint16) bool { return s != nil && s[id/64]&(1<<(id%64)) != 0 }
+func (s *idSet) add(id uint16)      { s[id/64] |= 1 << (id % 64) }
+
+func (s *idSet) remove(id uint16) {
+	if s != nil {
+		s[id/64] &^= 1 << (id % 64)
+	}
 }
 
 type publish struct {
@@ -41,15 +53,15 @@ func (c *Conn) publish(r request) {
 	p.unanswered = append(p.unanswered, publish{costBytes: r.costBytes, id: r.ID, qos: r.QoS})
 	tag := p.answeredTag + uint64(len(p.unanswered))
 	c.Working(1)
-	if r.QoS == 2 && p.unreleased[r.ID] { // It is a repeat, and needs only its answer.
+	if r.QoS == 2 && p.unreleased.has(r.ID) { // It is a repeat, and needs only its answer.
 		c.Published(tag, 0, true)
 		return
 	}
 	if r.QoS == 2 {
 		if p.unreleased == nil {
-			p.unreleased = map[uint16]bool{}
+			p.unreleased = new(idSet)
 		}
-		p.unreleased[r.ID] = true
+		p.unreleased.add(r.ID)
 	}
 	c.channel.Publish(r.Message, false, tag)
 }
@@ -65,7 +77,6 @@ func (c *Conn) Published(tag uint64, _ int, isSaved bool) {
 	p := &c.publishes
 	this, refusal := &p.unanswered[tag-p.answeredTag-1], p.refusal
 	this.isSettled, p.refusal = true, nil
-	c.Free(this.costBytes)
 	c.Working(-1)
 	if !isSaved && this.qos > 0 {
 		p.hasLostOne = true
@@ -78,6 +89,7 @@ func (c *Conn) Published(tag uint64, _ int, isSaved bool) {
 		case 2:
 			c.answer(mqtt.Answer(mqtt.PubRec, first.id))
 		}
+		c.Free(p.unanswered[0].costBytes) // Only now, since that is what bounds this list.
 		p.unanswered, p.answeredTag = p.unanswered[1:], p.answeredTag+1
 	}
 	if len(p.unanswered) == 0 {

@@ -534,3 +534,31 @@ func TestADeviceAtItsLimitCanReplaceItsOwnConnection(t *testing.T) {
 		}
 	})
 }
+
+func TestAClientThatTakesNoRetainedMessageCannotPileUpFilters(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		g := f.connect(0, "hoarder")
+		g.retain("t", "a")
+		g.Acks = false
+		for range 4 {
+			g.Ask(&mqtt.Packet{Type: mqtt.Subscribe, Filters: slices.Repeat([]string{"t"}, 400), QoSs: slices.Repeat([]byte{1}, 400)})
+		}
+		g.expectClosed("goes on subscribing")
+	})
+}
+
+func TestPublishesBehindAnUnansweredOneStayCharged(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		f.connect(4, "dead", clean).subscribe("stuck", 1)
+		g := f.connect(0, "flood")
+		g.publish("elsewhere", "first")
+		f.nodes[4].loop.Pause()
+		g.Publish("stuck", 1, false, "a")
+		for range 100 {
+			g.Publish("elsewhere", 0, false, "b")
+		}
+		if f.RunFor(time.Second); g.HeldBytes != 101 {
+			f.Fatalf("%d packets are charged", g.HeldBytes)
+		}
+	})
+}

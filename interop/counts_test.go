@@ -8,10 +8,12 @@ import (
 	"testing"
 	"time"
 
+	paho "github.com/eclipse/paho.mqtt.golang"
 	"github.com/google/go-cmp/cmp"
 	amqp "github.com/rabbitmq/amqp091-go"
 
 	"github.com/drover-mq/drover/internal/server/admin"
+	"github.com/drover-mq/drover/test/lab/cluster"
 )
 
 // dropEverywhere loses messages in the ways that RabbitMQ counts too. No two counts are equal.
@@ -210,4 +212,35 @@ func TestTheLoudestClientsAreFoundAndATeamSeesOnlyItself(t *testing.T) {
 	for _, query := range []string{"of=queues", "by=noise", "limit=0", "limit=1001", "of=exchanges&user=flood"} {
 		wantEqual(t, query, a.try(t, "GET /v1/top?"+query, "", nil), 400)
 	}
+}
+
+func TestMQTTClientsAreCountedToo(t *testing.T) {
+	t.Parallel()
+	h := startClusterWith(t, cluster.Config{Nodes: 3, MQTT: true})
+	await := func(token paho.Token) {
+		receive(t, token.Done())
+		must(t, token.Error())
+	}
+	connect := func(id string) paho.Client {
+		c := paho.NewClient(paho.NewClientOptions().AddBroker(h.node(1).MQTTURL()).SetClientID(id).SetCleanSession(false))
+		await(c.Connect())
+		t.Cleanup(func() { c.Disconnect(100) })
+		return c
+	}
+	truck, sensor := connect("truck"), connect("sensor")
+	await(truck.Subscribe("jobs", 1, nil))
+	truck.Disconnect(1000)
+	await(sensor.Publish("jobs", 0, false, "once"))
+	for range 30 {
+		await(sensor.Publish("no/body", 1, false, "m"))
+	}
+	wantLine(t, h.command(t, "top", "connections", "--by", "publishes"), `sensor \(MQTT 3-1-1\)`)
+
+	var queues []struct{ Name string }
+	apiOf(h.node(0)).do(t, "GET /api/queues?name=truck", "", &queues)
+	must(t, dial(t, h.node(0).AMQPURL()).take(queues[0].Name).Reject(true)) // It is now flagged as a repeat.
+	connect("truck")
+	awaitEqual(t, "the drops", func() map[string]string { _, rows := dropsAt(t, apiOf(h.node(0))); return rows },
+		map[string]string{"exchange amq.topic unroutable": "30 0 0 by lab", "queue " + queues[0].Name + " qos0_repeat": "1 0 0 by lab"})
+	wantLine(t, h.command(t, "drops"), `"no.body" +lab at .* \(sensor\)`)
 }

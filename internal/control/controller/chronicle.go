@@ -30,7 +30,8 @@ const (
 	forTarget  = "a node that could take the copies"
 	forBlocked = "queues without a leader or a majority"
 	forBytes   = "messages to be copied"
-	forMoves   = "queues to move, at the pace that protects clients"
+	forStarts  = "moves to start, which are paced to protect clients"
+	forMoves   = "moves under way to finish"
 	forErasure = "the nodes to erase their copies"
 )
 
@@ -239,13 +240,13 @@ func (c *chronicle) obstacle(d *watchedDrain) string {
 		return forErasure
 	case c.state.Moves.MovesPaused:
 		return forResume
-	case tr.running > 0 && tr.bytesLeft > 0 && tr.pending == 0:
+	case tr.running == 0 && tr.suspect > 0 && tr.pending <= tr.suspect:
+		return forBlocked
+	case tr.pending > tr.running:
+		return forStarts
+	case tr.running > 0 && tr.bytesLeft > 0:
 		return forBytes
 	case tr.running > 0:
-		return forMoves
-	case tr.suspect > 0 && tr.pending <= tr.suspect:
-		return forBlocked
-	case tr.pending > 0:
 		return forMoves
 	case len(c.planner.awaitingRoom) > 0:
 		return forRoom

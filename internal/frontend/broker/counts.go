@@ -140,3 +140,10 @@ func (n *counts) removed(queueName string, why traffic.Reason, messages int) {
 		n.blame(queueName, why)
 	}
 }
+
+// NoteSkipped counts a delivery from some queue that the caller acknowledges without showing it to the client.
+func (c *Conn) NoteSkipped(queueName string, why traffic.Reason) {
+	outlet, exits := traffic.Outlet{VHost: c.vhost, Name: queueName, Reason: why}, &c.b.opts.Traffic.Exits
+	exits.NoteClient(outlet, c.account.Client)
+	exits.Note(outlet, traffic.Dropped, 1)
+}

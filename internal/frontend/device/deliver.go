@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/traffic"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/frontend/form"
@@ -66,9 +67,14 @@ func (c *Conn) send(d broker.Delivery) {
 		c.SendMessage(d, mqtt.Label{ID: c.deliveries.takeID(d)})
 		return
 	}
-	if isHidden || d.Redelivered { // QoS 0 cannot flag a repeat, and promises none.
+	switch {
+	case isHidden:
+		c.broker.NoteSkipped(c.session.queue, traffic.NotSubscribed)
 		c.Skip(d.Tag)
-	} else {
+	case d.Redelivered: // QoS 0 cannot flag a repeat, and promises none.
+		c.broker.NoteSkipped(c.session.queue, traffic.QoS0Repeat)
+		c.Skip(d.Tag)
+	default:
 		c.SendMessage(d, mqtt.Label{})
 	}
 	tag := d.Tag

@@ -30,10 +30,10 @@ groups:
           summary: "{{ $value }} queues cannot go on by themselves"
           description: "`drover status` names them, with the cause and the remedy."
 
-      # Purges, deletes, the end of a temporary queue or an MQTT subscription, and de-duplication drop messages on purpose, and are left out.
+      # Purges, deletes, the end of a temporary queue and de-duplication drop messages on purpose, and are left out.
       # If your applications rely on a TTL or a length limit, or publish to topics that nobody may have bound, silence that reason.
       - alert: DroverMessagesDropped
-        expr: sum by (job, reason) (increase(drover_messages_dropped_total{reason!~"purged|queue_deleted|queue_ended|duplicate|not_subscribed"}[10m])) > 0
+        expr: sum by (job, reason) (increase(drover_messages_dropped_total{reason!~"purged|queue_deleted|queue_ended|duplicate"}[10m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "Messages are being dropped: {{ $labels.reason }}"

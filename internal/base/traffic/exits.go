@@ -32,9 +32,8 @@ const (
 	Damaged
 	// Uncounted counts nothing. It marks a queue whose other counts may be too low.
 	Uncounted
-	// A gateway counts these two, for MQTT. The queue sees an acknowledgement.
+	// A gateway counts QoS0Repeat. The queue sees an acknowledgement.
 	QoS0Repeat
-	NotSubscribed
 	Reasons
 )
 
@@ -57,7 +56,6 @@ var reasons = [Reasons]struct{ name, text string }{
 	Damaged:           {"damaged", "no copy could read it, and an operator gave it up"},
 	Uncounted:         {"uncounted", "a leader lost sight of its last changes, so this queue's counts may be too low"},
 	QoS0Repeat:        {"qos0_repeat", "it had MQTT's QoS 0, and may have been delivered before"},
-	NotSubscribed:     {"not_subscribed", "no subscription of its MQTT session covers its topic"},
 }
 
 // String returns the reason's name, which is that of x-death where that has one.

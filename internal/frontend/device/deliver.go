@@ -69,7 +69,6 @@ func (c *Conn) send(d broker.Delivery) {
 	}
 	switch {
 	case isHidden:
-		c.broker.NoteSkipped(c.session.queue, traffic.NotSubscribed)
 		c.Skip(d.Tag)
 	case d.Redelivered: // QoS 0 cannot flag a repeat, and promises none.
 		c.broker.NoteSkipped(c.session.queue, traffic.QoS0Repeat)

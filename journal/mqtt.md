@@ -78,3 +78,12 @@ It failed the listener, with two losses. Each has a test in `server/core/devices
 | CONNECT, PUBLISH and a close in one write published nothing. | A client that has hung up must not oust its successor, and the refusal dropped its packets too. | It claims nothing, and its publishes go ahead. |
 
 The simulator's storm had missed all of them, since its devices never changed their subscriptions, and nothing checked the order of a will and the next state. They now change one just before they move.
+
+## What the second check found
+
+| find | cause | now |
+|---|---|---|
+| An abandoned connection replaced its successor's retained message. | My own fix for clients that do not wait: their retained messages had no claim to be fenced by. | They are routed and not retained, with a line in the log. Dating them was the alternative, but a packet that TCP has repeated through a cut cannot be dated. |
+| A will followed a DISCONNECT, 3 times in 400, with no fault. | A write met the client's reset, and closed the socket before the reader had the DISCONNECT. A request that was withdrawn for the hang-up could do the same. | Both leave the end to the reader. |
+| A device at its limit was refused while its dead node's connections still counted. | It asked for the place for only 1 s. | It asks for 10 s. |
+| A repeat of a `$` topic was dropped if only a wildcard matched it by then. | As with the QoS, it cannot be told from a message that was never wanted. | A flagged one is delivered. |

@@ -128,7 +128,11 @@ func (c *Conn) isServing() bool { return c.state <= open }
 
 // fail leaves the client to connect again, and to repeat what has not been answered. MQTT 3.1.1 has no other way to refuse.
 func (c *Conn) fail(err *amqp.Error) {
-	if c.isServing() {
+	switch {
+	case !c.isServing():
+	case c.state == open && c.HasGone(): // The wire is about to end by itself, and may yet bring a DISCONNECT.
+		c.Note("dropped the last packets of an MQTT client", err)
+	default:
 		c.Fail(err)
 	}
 	c.Abort()
@@ -139,10 +143,11 @@ func fromMetadata(err error) *amqp.Error { return amqp.Errorf(amqp.InternalError
 // Receive takes a packet, and later frees its cost.
 func (c *Conn) Receive(p *mqtt.Packet, costBytes int64) {
 	switch {
-	case !c.isServing() || c.hasDisconnected:
+	case c.hasDisconnected:
 	case p.Type == mqtt.Disconnect:
 		c.sendsWill, c.hasDisconnected = false, true
 		c.HangUp()
+	case !c.isServing():
 	case p.Type == mqtt.PingReq && c.state == open:
 		c.Send([]byte(mqtt.PingResp))
 	case p.Type == mqtt.PubAck && (c.backlogPublishes == 0 || isRetainedID(p.ID)): // An ack may pass anything but a publish.

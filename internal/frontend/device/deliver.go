@@ -58,11 +58,11 @@ func (c *Conn) releaseHeld() {
 	}
 }
 
-// send repeats a message with QoS 1 whatever its subscription has now, since it may have had that the first time.
+// send repeats a message with QoS 1 whatever the subscriptions are now, since it may have had that the first time.
 func (c *Conn) send(d broker.Delivery) {
 	exchange, key, _, _ := d.Message.Parts()
 	qos, isHidden := c.session.qosFor(form.View(key))
-	isHidden = isHidden && string(exchange) == mqtt.Exchange
+	isHidden = isHidden && string(exchange) == mqtt.Exchange && !d.Redelivered
 	if !isHidden && (qos == 1 || d.Redelivered) && mqtt.QoSOf(d.Message) == 1 {
 		c.SendMessage(d, mqtt.Label{ID: c.deliveries.takeID(d)})
 		return

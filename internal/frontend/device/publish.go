@@ -16,6 +16,8 @@ const (
 
 var errNotSaved = amqp.Errorf(amqp.InternalError, "a message is not known to be saved: a subscriber's queue is full, or has no majority")
 
+var errUnclaimed = amqp.Errorf(amqp.PreconditionFailed, "its client has left without waiting for the CONNACK, and may have retained a later one elsewhere")
+
 // publishes are those that the broker has been given. MQTT answers them in order.
 type publishes struct {
 	// unanswered begins with the one whose tag follows answeredTag.
@@ -100,7 +102,12 @@ func (c *Conn) Published(tag uint64, _ int, isSaved bool) {
 // retainNext gives the metadata the retained publishes that the backlog begins with. They are routed only
 // afterwards, so a subscription that is made meanwhile gets each in one way or the other.
 func (c *Conn) retainNext() {
-	cmd, bytes := meta.PutRetained{VHost: c.client.VHost}, 0
+	if c.attachedAt == 0 { // It may have waited in a cut for any time, and no claim fences it.
+		c.Note("did not retain an MQTT message", errUnclaimed)
+		c.backlog[0].Retains = false
+		return
+	}
+	cmd, bytes := meta.PutRetained{VHost: c.client.VHost, Holder: c.owner}, 0
 	for _, r := range c.backlog[:min(len(c.backlog), retainedBatchMax)] {
 		if !r.Retains || bytes >= retainedBatchBytes || c.followsAWill(r.Message) {
 			break
@@ -119,9 +126,6 @@ func (c *Conn) retainNext() {
 			return meta.ErrWithdrawn
 		}
 		return nil
-	}
-	if c.attachedAt != 0 { // Otherwise its client has left without waiting for the CONNACK.
-		cmd.Holder = c.owner
 	}
 	c.isBusy = true
 	c.Working(1)

@@ -15,8 +15,9 @@ import (
 
 const (
 	// A connection that has replaced another at a limit asks so often, and so many times, for the place that this had.
-	admitPause    = 100 * time.Millisecond
-	admitTriesMax = 10
+	// A dead node's connections count for several seconds.
+	admitPause    = 200 * time.Millisecond
+	admitTriesMax = 50
 	// While a claim to a client ID is slow, its client is pinged. If that goes unheard, its close may have been lost in the same cut.
 	pingPause  = 500 * time.Millisecond
 	unheardMax = 3 * time.Second

@@ -199,7 +199,11 @@ type passed struct {
 // write sends outputs and heartbeats until the connection ends.
 func (c *conn) write() {
 	defer func() {
-		if !c.readerEnded.Load() {
+		switch {
+		case c.readerEnded.Load():
+		case c.device != nil: // A DISCONNECT may lie unread before the reset that has failed a write, and would cancel the will.
+			time.AfterFunc(refusalLinger, c.abort)
+		default:
 			c.abort()
 		}
 		if b := c.outbox.take(true); b != nil {

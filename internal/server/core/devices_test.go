@@ -470,7 +470,7 @@ func TestACleanConnectionThatWasTakenOverDeletesNoLaterSession(t *testing.T) {
 
 func TestWhatWasSentWithQoS1IsRepeatedWhateverTheSubscriptionsAreNow(t *testing.T) {
 	eachFleet(t, func(f fleet) {
-		old := f.connect(0, "truck").subscribe("cmd", 1).subscribe("$cmd", 1)
+		old := f.connect(0, "truck").subscribe("cmd", 1).subscribe("$cmd", 1).subscribe("#", 0)
 		old.Acks = false
 		old.publish("cmd", "a")
 		old.publish("$cmd", "b")
@@ -560,5 +560,41 @@ func TestPublishesBehindAnUnansweredOneStayCharged(t *testing.T) {
 		if f.RunFor(time.Second); g.HeldBytes != 101 {
 			f.Fatalf("%d packets are charged", g.HeldBytes)
 		}
+	})
+}
+
+func TestAConnectionThatNeverHeldItsClientIDRetainsNothing(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		n := f.nodes[4]
+		heal := f.cutAt(n, 0, func() {})
+		old := devicetest.Dial(n.loop, n.Broker, n.Devices, mqtt.Connect{ClientID: "truck", VHost: "/", User: "admin"})
+		old.Publish("state", 1, true, "old")
+		f.RunFor(time.Second)
+		old.Drop()
+		f.connect(1, "truck").retain("state", "new")
+		heal()
+		f.connect(2, "late").subscribe("state", 1).expect("new^")
+	})
+}
+
+func TestADisconnectCountsAfterARequestWasWithdrawnForTheHangUp(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		watcher, truck := f.connect(1, "watcher").subscribe("state", 1), f.connect(0, "truck", withWill("state", "gone"))
+		truck.HasHungUp = true
+		truck.Subscribe("cmd", 1)
+		f.RunFor(time.Second)
+		truck.Disconnect()
+		watcher.expect()
+	})
+}
+
+func TestADeviceAtItsLimitOutwaitsItsDeadNode(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		f.do(f.nodes[0], meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{User: "admin"}, Kind: meta.MaxConnections, Value: 1}})
+		f.RunFor(time.Second)
+		f.connect(4, "truck")
+		f.RunFor(2 * time.Second)
+		f.crash(f.nodes[4])
+		f.connect(1, "truck")
 	})
 }

@@ -24,8 +24,10 @@ type Client struct {
 	Acks bool
 	// IsOutOfReach has it answer no ping.
 	IsOutOfReach bool
-	OnMessage    func(Message)
-	OnAnswer     func(id uint16)
+	// HasHungUp shows its close to the node before the packets that precede that.
+	HasHungUp bool
+	OnMessage func(Message)
+	OnAnswer  func(id uint16)
 
 	IsAccepted, IsSessionPresent, IsClosed bool
 	// Err is why the node has closed the connection, if it has.
@@ -122,7 +124,7 @@ type wire struct {
 }
 
 func (w wire) HasClient() bool          { return true }
-func (w wire) HasGone() bool            { return w.c.IsClosed }
+func (w wire) HasGone() bool            { return w.c.IsClosed || w.c.HasHungUp }
 func (w wire) Accept(isPresent bool)    { w.c.IsAccepted, w.c.IsSessionPresent = true, isPresent }
 func (w wire) Skip(tag uint64)          { w.AfterSending(func() { w.c.conn.Channel().Passed(tag) }) }
 func (w wire) AfterSending(done func()) { w.c.loop.Defer(done) }

@@ -53,7 +53,7 @@ In a cluster of three v0.6.0 nodes and three new ones, a drain of 3,000 copies t
 | change | before | after |
 |---|---|---|
 | Queues that were never used may board. | 602 µs for a moved copy | 55 |
-| Shelves move at a steady pace, and not at the rate that follows confirms. | nodes waited for that rate 75 to 84% of the time | only busy queues wait for it |
+| Shelves move at a steady pace, and not at the rate that follows confirms. That was [overturned](one-pace-for-moves.md). | nodes waited for that rate 75 to 84% of the time | only busy queues wait for it |
 | New queues number their followers in one order. | 55 µs | 40, on a noisy machine |
 | A queue that has woken waits 30 s to board again, and not 5 s. | with a message every 8 s: 650 to 780 µs and 4,700 bytes of log for each | 200 µs and 375 bytes, as without shelves |
 | A follower with a leader ignores another member's "not here". | beside a member with 600 ms links, 513 of 12,000 copies woke in a drain | none |

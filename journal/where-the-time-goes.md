@@ -96,6 +96,8 @@ At the full rate, copies went on leaving starved nodes after the drain. That is 
 
 ## What stands in the way
 
+[One pace for moves](one-pace-for-moves.md) has the later work on the first two, and corrects our reading of the first.
+
 1. **The scheduler, for the bulk.** Every copy had arrived after 3.4 s. The other 8 s were the remaining steps, while leaders had moves waiting for their scheduler, and used a fifth of their cores. The rate rose all the time, from 4,000 copies a second to 65,000.
    The hung newcomer's share was also planned twice. The first thing to try is a pace that starts from what a shelf's step costs.
 2. **One queue, for the tail.** At the full rate the last 15 s went to a single copy. The busiest queues were a minute behind their publishers then. It was not traced.

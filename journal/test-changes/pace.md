@@ -6,3 +6,4 @@
 | `sched`: the model of a cluster in `share_test.go` | Its clients are slowed 2.5 times as much for each move. Fetches keep the old slope. | "Bearable" is the rate at which the pace's tolerance is reached, and for the mean that is now 2.5 times as much. The bounds are unchanged. |
 | `sched`: `TestMovesGoOnWhenSomethingElseSlowsClients` | It no longer requires the rate to fall to a tenth within three seconds. It still requires a fifth after one second, and the same time for the rest. | The scheduler now learns a delay that moves did not cause in one second, and so never gets that low. |
 | `steward`: `TestShelvesStartAtTheirOwnPaceWhateverTheSchedulerAllows` | It is replaced by `TestShelvesPayTheirCostAndStartOneAtATime`. | Shelves have no pace of their own any more. |
+| `feed`, `controller`: the stand-ins for a node | They have the new method `AppendAboard`. | The interface has it. |

@@ -105,3 +105,8 @@ At the full rate, copies went on leaving starved nodes after the drain. That is 
    A loop waits 0.4 to 0.8 ms at the median, and a round trip takes 8 to 27 ms. So the cost follows the number of links, which is about 900, and not the messages. Links that a machine's cells share would need about a ninth of the writes, by computation.
 4. **The busiest queues do not get their rate.** At the full rate 445,000 a second were confirmed. The rest waited in the publishers' sockets, and that is the p99 of 75 s. A bounded window over a round trip of 27 ms is the likely cause, but that was not measured.
 5. **The metadata, when all clients connect at once.** In four of the five runs nodes closed 16 to 991 connections, nearly all because the metadata had not answered. At a fifth of the rate that was 204 on one node, and 2,034 publishes were nacked, before the timed load began. It was not traced. Declaring took 130 s.
+
+## With shared links and a new pace
+
+Twelve machines have [shown what shared links and the mended door do](twelve-machines.md). Only the full size can say whether they end the overload there, where a machine has four times as many peers,
+and whether the new pace retires a rack of 500,000 copies in 5 s. A million queues have also never had their power cut on real machines.

@@ -110,3 +110,25 @@ At the full rate, copies went on leaving starved nodes after the drain. That is 
 
 Twelve machines have [shown what shared links and the mended door do](twelve-machines.md). Only the full size can say whether they end the overload there, where a machine has four times as many peers,
 and whether the new pace retires a rack of 500,000 copies in 5 s. A million queues have also never had their power cut on real machines.
+
+This is one run of each with `97ca09e6`, at 100,000 messages a second and with five cells. The backlog was on every fifth queue, so [the publishers were even](twelve-machines.md#a-flaw-in-our-earlier-runs). A bare round trip had a median of 7 to 12 ms, and a p99 of 15 to 64.
+
+| | before (`cc1f1c2d`) | now |
+|---|---|---|
+| a steady confirm: median; p99 | 35 ms; 143 | 35 ms; 115 in one run, and 37; 143 in the next |
+| a node's links; its writes to them a second | about 900; 9,200 | 150; 7,400 |
+| a node's resident memory | 1.1 GB | 0.8 GB |
+| declaring | 130 s | 143 s |
+| the rack is retired, verified | 11.7 s | **22.1 s** |
+| the worst 5 s of p99 in the drain, through staying nodes | 561 ms | 606 ms |
+
+| phase | nodes | half | 90% | last | up to the 90%: cores of 8 | MB/s sent | moves waited for the scheduler | for their steps | no move to lead |
+|---|---|---|---|---|---|---|---|---|---|
+| lead 2.7 million changes | 52 | 5.7 s | 21.3 | 21.6 | 2.1 | 13 | 46% | 2% | 52% |
+| receive 499,000 copies | 15 | 3.8 | 5.7 | 6.1 | 2.0 | 11 | 40% | 1% | 59% |
+| erase | 6 | 11.7 | 12.1 | 12.1 | 1.5 | 7 | 36% | 1% | 63% |
+
+- **The new pace was twice as slow, and clients gained nothing.** It had won on twelve machines and in the simulator. Loops waited 6 ms at p99, so the nodes had room. 10,000 queues waited for the hung newcomer until the eleventh second.
+- **Shared links did not move the latency here.** A confirm waits for links (59 ms at p99) and not for loops, and the kernel and the tunnel still take 30% of a machine.
+- **The power cut was bad, though nothing was lost.** Nodes took up to 13 s to load. Then each new leader of the metadata stood still for 3 to 5 s and was deposed, until 35 s after the start.
+  29% of the publishes that were due meanwhile failed, 789,000 of them by a nack, and nodes closed 22,000 connections. The longest wait was 94 s. The target is 3 s.

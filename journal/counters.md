@@ -9,12 +9,12 @@ It could find a noisy tenant's vhost, but not its client. The only record of a d
 
 ## Where to count drops
 
-None of the rejected options was built, so they have reasons and no numbers.
+Of the rejected options only the second was tried. The others have reasons and no numbers.
 
 | option | for | against |
 |---|---|---|
 | In the queue's replicated state, [as acks are](counts-of-acks.md) | exact through every fault | It needs new formats of entries and snapshots, and bytes in each seat and report. The count dies with its queue, and a queue that ended is a common reason for missing messages. It knows no client, and exchanges would need a second mechanism. |
-| Whoever leads when the entry applies | one line | A new leader applies entries that the old one may have counted, so each election can count some twice or not at all, unseen. |
+| Whoever leads when the entry applies | one line | At a change of leader, an entry can be applied by two leaders or by none. A simulated drain counted 1,504 of 1,505 drops, and nothing showed it. |
 | Reported to the metadata's leader | outlasts a node's restart | It loads the one loop that drains depend on, and is lost at each of its elections instead. |
 | **In the memory of the copy that proposed the entry** | A term has one leader, so an entry has one proposer. A replay counts nothing, since that run has proposed nothing. | A restart loses that node's part. |
 

@@ -63,6 +63,20 @@ The first three rows are from four crowded cores, and not in turn. Each has the 
 
 The targets are 5 s and 50 ms. The gateway still hands the message to all 50,000 sessions in one turn of 90 to 140 ms, and that is the worst 5 s. The floor is 50,000 times the 100 µs that a wake and an entry cost each node, so 5 s on three nodes of one cell.
 
+## A saturated log was read twice
+
+In `saturate-1000-queues` nearly every segment was read again and checksummed, to copy up to a sixth of it. We guessed that a few small records kept them. It was bodies that were on their way when their queue wrote a checkpoint.
+They were acked milliseconds later, but only the next checkpoint says so, and that came a few segments after the copying. The age for copying now rises twice as fast as the age for checkpoints.
+A log with over 256 busy streams and 4 GiB free then keeps up to six more segments, of 16 MiB each.
+
+| in turn, in memory, on four crowded cores | before | after |
+|---|---|---|
+| thousands a second | 79, 85, 92 | 84, 94, 101 |
+| µs for a message | 40.3, 36.5, 34.4 | 35.6, 32.7, 29.9 |
+| the reading's share of a profile, in single runs | 5.2% | 1.7% |
+
+The machine grew quieter during those runs, which favours the second of each pair, so the profile's 3.5% is the surer figure. It was not timed on a quiet machine.
+
 ## The rows that are missed
 
 | row | now | target | floor | what is in the way |
@@ -70,7 +84,8 @@ The targets are 5 s and 50 ms. The gateway still hands the message to all 50,000
 | `cell`: p99; worst 5 s | 23 to 28; 30 to 34 ms | 10; 15 | 4 | Some node is collecting for about 4% of the time, by the CPU that a collection takes. The barrier then still takes about a sixth of a loop that is 70% busy without it. A quarter of that is the clearing of Raft's messages, and the rest has no caller over 4%. On a disk that six nodes shared, a sync's own p99 was 7 to 14 ms. |
 | CPU for a message | 295 to 326 µs | 190 | 61 | A quarter is in the kernel. Outside the runtime no function has over 1.1%, and most of those are one miss of the cache. Reports and the steward's chores are about 6%. Nothing was tried beyond the above. |
 | garbage | 9.6 to 9.9 KB | 6 | 0 | Four copies of the body are 40% of it, and the log's cache 13%. Less garbage makes collections rarer, but the worst 5 s would still hold one, so this was not attempted. |
-| `saturate-1000-queues`, `replace-busy`, overload | not timed against v0.5.0 again | | | No work. |
+| `saturate-1000-queues` | not timed against v0.5.0 again | 1.3 times its rate, at 0.7 of its CPU | 7 µs | The kernel, copies, checksums and ciphers are 44% of about 30 µs. Large frames and the log's chunks are 62% of its 11 KB of garbage. |
+| `replace-busy`, and quiet clients under overload | not timed again | | | Nothing was tried here. |
 | transactions | 0.71 of v0.4.0 | | 0.75 | A commit is four entries in a row where it was three, [so that it fails closed](commits-fail-closed.md). Only [a second kind of receipt](atomic-commits.md) would save one. It was not built. |
 | order by key | 0.6 of a plain queue | 0.7 | | No work. |
 

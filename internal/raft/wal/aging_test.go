@@ -55,3 +55,27 @@ func TestACrowdedDiskKeepsNoMoreLogForManyStreams(t *testing.T) {
 		t.Errorf("each stream was asked only %d times, and the log keeps %d segments", asks/streams, len(r.log.segments))
 	}
 }
+
+// Each checkpoint keeps a body that is some three segments old, as if it were still on its way to a consumer.
+func TestBodiesThatTheNextCheckpointFreesAreNotCopied(t *testing.T) {
+	const streamCount = 2000
+	r := newRig(t, 1, Options{SegmentBytes: 256 << 10})
+	r.log.OnReclaim(func(s *Stream) { checkpointAll(s, max(s.LastIndex()-3, s.first)) })
+	var streams []*Stream
+	for g := range ident.Group(streamCount) {
+		streams = append(streams, found(r.log, g+1))
+	}
+	copied := map[*segment]bool{}
+	for i := 0; r.log.reclaimer.ageOf(0) < 60; i++ {
+		if commit(streams[i%streamCount], body("traffic", 100)); i%16 != 0 {
+			continue
+		}
+		r.sync()
+		if s := r.log.reclaimer.chooseVictim(); s != nil && s.number > 20 {
+			copied[s] = true
+		}
+	}
+	if len(copied) > 0 || len(r.log.segments) > 2*askAgeMax+2 {
+		t.Errorf("%d segments were copied, and the log keeps %d", len(copied), len(r.log.segments))
+	}
+}

@@ -58,6 +58,18 @@ It served the real machines, but there a higher start does as much, with less ma
 **The price:** where clients feel shelves, a drain is now slower than with their fixed pace. `dense-drain-churn` took 1.8 s at 3.7 times the steady p99, and 20,000 backlogs of 100 KB went from 4.3 s at 2.7 times to 8.2 s at 1.9.
 We chose so because a time counts only if the p99 holds. `drover moves pace urgent` makes the other trade.
 
+## At full size, the metadata's leader was the limit
+
+The first full-size run of design 2 (`97ca09e6`, five cells, 100,000 messages a second) took **22.1 s**, against 11.7 before. The pace was the first suspect. But half of the leaders had finished after 5.7 s, and the live leavers were empty after 12.1 s.
+At that moment status still counted 292,000 of 499,000 copies as left, and it named a hung newcomer for 8 s after the plan that had replaced it. So the metadata's leader was seconds behind the nodes' reports, and caught up at 51,000 copies a second.
+
+- **A turn took only 160 seats.** A shelf's report was weighed at sixteen times its bytes, which is right for a follower's three bytes a seat. A leader's has about 25. Simulated turns take no time, so no simulation had shown it.
+  A seat is now counted as such, which gives about 1,600 in a turn, and four times as many once reports have waited for 250 ms. The ceiling of 65,000 a second in the earlier run probably had the same cause, so our second reading of that run was incomplete too.
+- **A plan that only evened out came first.** The newcomers left maintenance 0.3 s before the drain. That plan's 7,142 placements took 1.1 s to commit, and the drain's plan then changed 7,272. Such a plan is now dropped when a drain begins.
+- **The leavers' cells waited for the scheduler for a third of their time,** probably near the least rate of 87 steps a second. Shelves alone had gone at over 500 in the earlier run, with no worse p99. At confirms of 35 ms the start is now 400, and the least rate 200.
+
+These three were found by reading that run's figures and the code. None was measured by itself on real machines.
+
 ## What the slow confirms wait for
 
 On one machine, long turns cover 60 to 90% of them, and handovers 2 to 35%. Waking covers under 3%. The turns are mostly long because the thread was not running: their largest part is as often a write to a socket as any work of a move.

@@ -7,3 +7,4 @@
 | `sched`: `TestMovesGoOnWhenSomethingElseSlowsClients` | It no longer requires the rate to fall to a tenth within three seconds. It still requires a fifth after one second, and the same time for the rest. | The scheduler now learns a delay that moves did not cause in one second, and so never gets that low. |
 | `steward`: `TestShelvesStartAtTheirOwnPaceWhateverTheSchedulerAllows` | It is replaced by `TestShelvesPayTheirCostAndStartOneAtATime`. | Shelves have no pace of their own any more. |
 | `feed`, `controller`: the stand-ins for a node | They have the new method `AppendAboard`. | The interface has it. |
+| `controller`: two tests of the inbox | Their stand-in returns a number of seats, and the flood is sized by that. | A report is weighed by its seats. |

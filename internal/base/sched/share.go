@@ -26,9 +26,11 @@ const (
 	// A whole cluster begins at the first level of startNodes nodes, but each node at startPartMin of that level at least.
 	startNodes   = 4
 	startPartMin = 0.2
-	// Moves add a fixed time to a confirm, and the tolerance is a part of the usual time. So they begin faster
-	// where that is long, up to the whole first level for each node at slowConfirm.
-	slowConfirm = 40 * time.Millisecond
+	// Moves add a fixed time to a confirm, and the tolerance is a part of the usual time. So they begin faster where that is long: each
+	// node at the first level once more for each slowConfirm beyond quickConfirm, and at startPartMax times that level at most.
+	quickConfirm = 3 * time.Millisecond
+	slowConfirm  = 12 * time.Millisecond
+	startPartMax = 2
 	// A cluster keeps keptPart of its mean rate over about the last keptPeriods, and probePart of its first rate.
 	// Clients have borne that mean, so if much less does not relieve them, the cause is likely to be a stall that passes.
 	keptPart    = 0.5
@@ -258,11 +260,11 @@ func (f *flow) terms() terms {
 	if _, repairs := f.backlog(); repairs && pace == Gentle {
 		pace = Balanced
 	}
-	t, part := pace.terms(), max(startNodes/Cost(f.share.pool.Nodes()), startPartMin)
+	t, part := pace.terms(), min(max(startNodes/Cost(f.share.pool.Nodes()), startPartMin), 1)
 	if f.startsMoves() {
-		part = max(part, Cost(f.share.confirms.atRest)/Cost(slowConfirm))
+		part = max(part, min(Cost(f.share.confirms.atRest-quickConfirm)/Cost(slowConfirm), startPartMax))
 	}
-	t.start *= min(part, 1)
+	t.start = min(t.start*part, t.most)
 	return t
 }
 

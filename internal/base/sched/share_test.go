@@ -150,7 +150,7 @@ func TestMovesKeepAUsefulRateWhereConfirmsWereSlowBefore(t *testing.T) {
 	f.RunFor(20 * time.Second)
 	f.order(Drain, 200)
 	f.base *= 3
-	if _, last := f.finish(); last > 3500*time.Millisecond {
+	if _, last := f.finish(); last > 2*time.Second {
 		t.Errorf("the moves took %v", last)
 	}
 }

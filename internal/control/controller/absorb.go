@@ -44,12 +44,13 @@ func (tr *tracker) absorberOf(from *node, report *meta.Report) absorber {
 	return absorber{rowEditor: rowEditor{tr: tr}, from: from, report: report}
 }
 
-// onShelf takes the report of a shelf.
-func (tr *tracker) onShelf(n *node, shelf *meta.Report) {
+// onShelf takes the report of a shelf. It returns the work in seats, of which one that needs a track counts as several.
+func (tr *tracker) onShelf(n *node, shelf *meta.Report) (seats int) {
+	const trackWeight = 16
 	var others []meta.ListedSeat
 	a := tr.absorberOf(n, shelf)
 	for seat := range shelf.Seats.All {
-		if n.missing != nil {
+		if seats++; n.missing != nil {
 			n.missing.Delete(seat.Group)
 		}
 		if !a.take(seat) {
@@ -63,6 +64,7 @@ func (tr *tracker) onShelf(n *node, shelf *meta.Report) {
 	for _, seat := range others {
 		tr.onReport(n, new(shelf.OfSeat(seat)), n.missing != nil)
 	}
+	return seats + trackWeight*len(others)
 }
 
 // absorb takes the report of one queue, unless that calls for a track. It reports whether it has.

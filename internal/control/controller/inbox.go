@@ -10,8 +10,11 @@ import (
 const (
 	// reportBytesPerTurn take a few milliseconds.
 	reportBytesPerTurn = 64 << 10
-	// A byte of a shelf's report takes shelfWeight times as long, since a seat may have only three.
-	shelfWeight = 16
+	// A seat takes as long as seatBytes beyond its own, of which it may have only three.
+	seatBytes = 16
+	// Once reports have waited for staleAfter, a turn takes catchUpFactor times as many. Every move waits for them to end.
+	staleAfter    = 250 * time.Millisecond
+	catchUpFactor = 4
 	// inboxBytesMax is more than one report of every queue takes. Beyond it, batches are taken as they come, which slows their senders.
 	inboxBytesMax = 192 << 20
 )
@@ -20,7 +23,7 @@ const (
 // Commands and heartbeats share their links, and would otherwise wait for seconds behind the reports.
 type inbox struct {
 	*term
-	take func(from *node, batch *protocol.Reports, arrivedAt time.Duration)
+	take func(from *node, batch *protocol.Reports, arrivedAt time.Duration) (seats int)
 
 	waiting                  []reportBatch
 	waitingBytes, takenBytes int // the latter in this turn
@@ -51,7 +54,11 @@ func (in *inbox) add(from *node, batch *protocol.Reports) {
 }
 
 func (in *inbox) takePart() {
-	for !in.isEmpty() && in.takenBytes < reportBytesPerTurn {
+	bytesMax := reportBytesPerTurn
+	if !in.isEmpty() && in.loop.Now()-in.waiting[len(in.waiting)/2].arrivedAt >= staleAfter {
+		bytesMax *= catchUpFactor
+	}
+	for !in.isEmpty() && in.takenBytes < bytesMax {
 		in.takeFirst()
 	}
 	if !in.isEmpty() {
@@ -65,6 +72,7 @@ func (in *inbox) takeFirst() {
 		in.loop.Finally(func() { in.takenBytes = 0 })
 	}
 	in.waiting[0], in.waiting = reportBatch{}, in.waiting[1:]
-	in.waitingBytes, in.takenBytes = in.waitingBytes-batch.Bytes(), in.takenBytes+batch.Bytes()+(shelfWeight-1)*len(batch.Shelves)
-	in.take(batch.from, batch.Reports, batch.arrivedAt)
+	in.waitingBytes, in.takenBytes = in.waitingBytes-batch.Bytes(), in.takenBytes+batch.Bytes()
+	seats := in.take(batch.from, batch.Reports, batch.arrivedAt)
+	in.takenBytes += seats * seatBytes
 }

@@ -12,11 +12,12 @@ import (
 
 func TestAFloodOfReportsIsTakenInOrderOverSeveralTurns(t *testing.T) {
 	world, taken := virtual.NewWorld(1), uint64(0)
-	in := &inbox{term: &term{loop: world.NewLoop()}, take: func(_ *node, batch *protocol.Reports, _ time.Duration) {
+	in := &inbox{term: &term{loop: world.NewLoop()}, take: func(_ *node, batch *protocol.Reports, _ time.Duration) int {
 		if batch.Seq != taken {
 			t.Fatalf("batch %d was taken as number %d", batch.Seq, taken)
 		}
 		taken++
+		return 0
 	}}
 	in.loop.Post(func() {
 		for seq := range uint64(100) {
@@ -28,6 +29,31 @@ func TestAFloodOfReportsIsTakenInOrderOverSeveralTurns(t *testing.T) {
 	})
 	if world.RunFor(time.Second); taken != 100 || !in.isEmpty() || in.waitingBytes != 0 {
 		t.Errorf("%d batches were taken, and %d bytes wait", taken, in.waitingBytes)
+	}
+}
+
+// A leader's report of a seat has some 25 bytes. A drain of 500,000 copies brings several for each, and a busy loop has 300 turns a second.
+func TestATurnTakesThousandsOfSeatsAndMoreOnceReportsAreStale(t *testing.T) {
+	const seatsPerShelf = 100
+	world, seats := virtual.NewWorld(1), 0
+	l := world.NewLoop()
+	in := &inbox{term: &term{loop: l}, take: func(*node, *protocol.Reports, time.Duration) int {
+		seats += seatsPerShelf
+		return seatsPerShelf
+	}}
+	l.Post(func() {
+		for range 1000 {
+			in.add(nil, &protocol.Reports{Shelves: make([]byte, 25*seatsPerShelf)})
+		}
+		l.Pause()
+	})
+	if world.RunFor(time.Second); seats < 1500 || seats > 3000 {
+		t.Errorf("the first turn took %d seats", seats)
+	}
+	seats = 0
+	l.Resume()
+	if world.RunFor(partPause / 2); seats < 6000 || seats > 12_000 {
+		t.Errorf("a late turn took %d seats", seats)
 	}
 }
 
@@ -86,10 +112,13 @@ func TestReadersThatAskTogetherShareOneSort(t *testing.T) {
 func TestANodesFirstBatchGoesAheadOfOtherNodesReportsButNotOfItsOwn(t *testing.T) {
 	world, flooding, starting := virtual.NewWorld(1), new(node), new(node)
 	var taken []uint64
-	in := &inbox{term: &term{loop: world.NewLoop()}, take: func(_ *node, batch *protocol.Reports, _ time.Duration) { taken = append(taken, batch.Seq) }}
+	in := &inbox{term: &term{loop: world.NewLoop()}, take: func(_ *node, batch *protocol.Reports, _ time.Duration) int {
+		taken = append(taken, batch.Seq)
+		return len(batch.Shelves)
+	}}
 	in.loop.Post(func() {
 		for seq := range uint64(3) {
-			in.add(flooding, &protocol.Reports{Seq: seq, Shelves: make([]byte, reportBytesPerTurn/shelfWeight)})
+			in.add(flooding, &protocol.Reports{Seq: seq, Shelves: make([]byte, reportBytesPerTurn/seatBytes)})
 		}
 		in.add(flooding, &protocol.Reports{Seq: 3, First: true})
 		in.add(starting, &protocol.Reports{Seq: 9, First: true})

@@ -13,11 +13,11 @@ import (
 // group's members. That is how it learns of a group that is moving to it, and how it catches up after a restart or a lost message.
 
 const (
-	// membersPerTurn take about a millisecond to pack. membersPause leaves the loop to others for about as long.
-	membersPerTurn = 768
+	// membersPerTurn take about two milliseconds to pack. membersPause leaves the loop to others.
+	membersPerTurn = 1536
 	membersPause   = 500 * time.Microsecond
 	// A node that knows of no group gets them startingFactor times as fast. It serves no queue without them, so no client feels that.
-	startingFactor = 8
+	startingFactor = 4
 )
 
 // onSummaries takes some of a node's summaries, or all that it has.

@@ -97,3 +97,27 @@ func TestATargetThatCannotKeepUpWithABusyQueueIsSoonReplaced(t *testing.T) {
 		t.Errorf("that took %v, with a backlog of %d MiB", took, g.Bytes()>>20)
 	}
 }
+
+func TestADrainNeedNotUndoAPlanThatWasEveningOut(t *testing.T) {
+	t.Parallel()
+	f := newRacks(t, 1, 24, 3000)
+	f.slowDown(8 * ms)
+	first, copies := f.nodes[0], 0
+	placings := func() (sum uint64) {
+		for _, q := range f.listQueues(first) {
+			sum += q.Record.Generation
+		}
+		return sum
+	}
+	for _, n := range f.leavers {
+		copies += n.Raft.Copies()
+	}
+	before := placings()
+	first.loop.Post(func() {
+		first.Feed.Do(meta.SetMaintenance{Selection: selectionOf(f.newcomers)}, func(_ meta.Result, err error) { f.must(err) })
+	})
+	f.RunFor(25 * ms)
+	if f.replace(); placings()-before > uint64(copies*11/8) {
+		t.Errorf("for %d copies, queues were placed anew %d times", copies, placings()-before)
+	}
+}

@@ -1,6 +1,6 @@
 # Tests that changed with the moving of backlogs
 
-No limit, timing or seed of a fault test has changed, and none was deleted. These changes to shared rigs alter what existing seeds play. Nobody else has checked them yet.
+No limit, timing or seed of a fault test has changed, and none was deleted. These changes to shared rigs alter what existing seeds play. [An independent reader](review-after-births.md) has since checked most of them.
 
 | where | change | why |
 |---|---|---|

@@ -1,7 +1,7 @@
 # `metadata-recovery` judges the wait that the guarantees allow
 
 The act required that every queue confirms within 60 s of a blackout beside four dead nodes. P31 and P94 have since been [reworded](slow-copies.md), so it failed in every run.
-An independent check, which wrote none of the product's code, judged the new words and replaced the act's judgement. **Nobody else has yet read this change.**
+An independent check, which wrote none of the product's code, judged the new words and replaced the act's judgement. [An independent reader](review-after-births.md) has since read this change.
 
 ## Are the words honest?
 

@@ -45,7 +45,8 @@ func (m member) Exchange(own Tally, _ time.Duration, done func(Tally)) {
 // newFleet gives clients to every other node.
 func newFleet(p Pace, nodes int, bearable float64) *fleet {
 	const tick, lag = 10 * time.Millisecond, 60 * time.Millisecond
-	f := &fleet{World: virtual.NewWorld(1), tallies: make([]Tally, nodes), bearable: bearable, tolerated: meanFactor * Balanced.terms().tolerance, base: usualDelay}
+	const documentedFactor = 2.5 // Not meanFactor, or the bounds would rise with it.
+	f := &fleet{World: virtual.NewWorld(1), tallies: make([]Tally, nodes), bearable: bearable, tolerated: documentedFactor * Balanced.terms().tolerance, base: usualDelay}
 	for i := range nodes {
 		n := &node{World: f.World, Scheduler: New(f.NewLoop(), func() Delays { return Delays{} })}
 		n.SetPace(p)
@@ -130,6 +131,9 @@ func TestMovesGoOnWhenSomethingElseSlowsClients(t *testing.T) {
 		t.Errorf("%.0f moves a second start although clients suffer", f.rate)
 	}
 	began := f.Now()
+	if !f.RunUntil(2*time.Second, func() bool { return f.rate <= f.bearable/8 }) {
+		t.Errorf("%.0f moves a second still start", f.rate)
+	}
 	if f.finish(); (f.Now() - began).Seconds() > ideal+2 {
 		t.Errorf("the rest took %v, and all of it could have been done in %.1f s", f.Now()-began, ideal)
 	}

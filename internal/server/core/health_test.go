@@ -68,6 +68,9 @@ func TestANodeKnowsByItselfThatTheMetadataIsGone(t *testing.T) {
 	r.await("the warning", func() bool {
 		return slices.ContainsFunc(r.nodes[0].Health.Warnings(), func(w health.Warning) bool { return w.Code == health.NoMetadata })
 	})
+	if said := r.nodes[0].Health.Message(health.NoMetadata, ""); !strings.HasSuffix(said, meta.NoLeaderLastResort) {
+		t.Errorf("without most of its voters it says: %s", said)
+	}
 }
 
 func TestStatusSaysThatNoNodeTakesClients(t *testing.T) {

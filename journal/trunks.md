@@ -55,6 +55,20 @@ In simulated time, at 2,000 messages a second for each machine. The congested ne
 | | quick | 13,483; 2.3 and 3.5 | 13,192; 2.4 and 3.5 |
 | | congested | 7,873; 50 and 83 | 5,885; 37 and 54 |
 
+On one 32-core machine, where packets are cheap, the step from the trunks' thread to the loop cost a sixth more CPU at first. Each arrival woke the loop's own thread, and the cell's poller no longer saw a crowd, so it stopped [making rounds](cost-of-a-message.md).
+These are eight nodes of four cells, with 4,000 queues and 30,000 messages a second, for 5 s. Each row is added to the one before, and all ran in turn, three times. The host withheld up to 24 s of CPU in the first round, and under 2 s in the others.
+
+| | µs for a message | p50, ms | p99, ms |
+|---|---|---|---|
+| own links | 551, 487, 501 | 7.7, 5.6, 5.7 | 27, 24, 27 |
+| trunks | 563, 582, 587 | 7.8, 6.6, 6.4 | 17, 17, 18 |
+| their poller makes rounds from five trunks on, and not ten | 547, 556, 563 | 7.9, 6.6, 6.4 | 17, 18, 18 |
+| it wakes the cell's poller, and not the loop's thread | 555, 557, 567 | 7.4, 6.6, 6.4 | 18, 18, 15 |
+| **and that poller then makes rounds too** | 504, 504, 507 | 7.0, 6.6, 6.7 | 22, 17, 19 |
+
+So trunks now cost about the same CPU there, a millisecond more at the median, and a third less at p99. Such short runs hold few collections. The last row was timed as a prototype.
+What was kept counts only the trunks that are busy, so that heartbeats alone do not make a lone client wait for rounds. A lone client's confirm on a real cluster with trunks was not timed.
+
 On twelve virtual machines of 8 cores, at 120,000 messages a second. These are **single runs**, on hosts that withheld up to 36% of a machine. The runs with trunks had no door, and other changes too.
 
 | | writes a second; links | cores | p50 and p99 of a confirm at the nodes, ms | at the clients |
@@ -67,3 +81,5 @@ On twelve virtual machines of 8 cores, at 120,000 messages a second. These are *
 So my model of the network, in which all delay is due to our writes, flatters trunks. What they do give is that further cells no longer cost packets.
 
 So a node with trunks takes a cell for each 2 cores, and not each 2.5: five on eight cores, which is also the most that 48 machines may have. That rests on the single runs above, of four and of seven cells. Five were not run.
+
+At full size, with five cells and a fifth of the target's traffic, two readings of the steady p99 were 115 and 143 ms. It had been 143 ms without trunks, on other hosts. **So no gain shows at that load.**

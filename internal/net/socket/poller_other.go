@@ -31,3 +31,9 @@ func (*Poller) Alarm(ring func()) (set func(time.Duration)) {
 	timer := time.AfterFunc(math.MaxInt64, ring)
 	return func(d time.Duration) { timer.Reset(d) }
 }
+
+// Bell returns a function that has answer called.
+func (*Poller) Bell(answer func()) (ring func(isCrowded bool)) { return func(bool) { go answer() } }
+
+// ReadsTrunks does nothing.
+func (*Poller) ReadsTrunks() {}

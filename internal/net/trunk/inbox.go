@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/wire"
 )
 
@@ -20,10 +19,9 @@ const (
 
 // inbox has the frames that wait for a cell's loop. All that have arrived by its next turn are one event.
 type inbox struct {
-	loop      loop.Loop
-	receiver  Receiver
-	emptyFunc func()
-	spare     []arrival // used on the loop
+	receiver Receiver
+	ring     func()    // has empty called on the loop
+	spare    []arrival // used on the loop
 
 	mu       sync.Mutex
 	arrivals []arrival
@@ -46,7 +44,7 @@ func (in *inbox) put(frame []byte, waited time.Duration) {
 	}
 	in.mu.Unlock()
 	if isFirst {
-		in.loop.Post(in.emptyFunc)
+		in.ring()
 	}
 }
 

@@ -56,13 +56,27 @@ type Route struct {
 	cell  ident.Cell
 }
 
+// A Bell returns a function that never waits, and has answer called on a thread that may take one cell's turns.
+type Bell func(answer func()) (ring func())
+
+// UseBell has a cell woken for its frames by a bell, from the next Open on. A post would wake a further thread.
+func (h *Hub) UseBell(cell ident.Cell, b Bell) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.bells[cell] = b
+}
+
 // Open gives the frames for the cell at addr to r, in place of any earlier run.
 func (h *Hub) Open(addr string, l loop.Loop, r Receiver) *Port {
 	machine, cell := ident.SplitAddress(addr)
 	p := &Port{hub: h, cell: cell, machine: machine, loop: l, routes: map[string]*Route{}, shares: map[string]*share{}}
-	p.inbox.loop, p.inbox.receiver, p.inbox.emptyFunc, p.flushFunc = l, r, p.inbox.empty, p.flush
+	empty := p.inbox.empty
+	p.inbox.receiver, p.inbox.ring, p.flushFunc = r, func() { l.Post(empty) }, p.flush
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if bell := h.bells[cell]; bell != nil {
+		p.inbox.ring = bell(func() { l.Do(empty) })
+	}
 	h.ports[cell] = p
 	return p
 }

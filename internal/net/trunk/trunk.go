@@ -53,6 +53,7 @@ type Hub struct {
 	mu     sync.RWMutex
 	trunks map[string]*trunk // by the other machine's address
 	ports  [Endpoint]*Port
+	bells  [Endpoint]Bell
 }
 
 // NewHub takes a monotonic clock that any goroutine may read.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/wire"
@@ -11,6 +12,9 @@ import (
 
 // trunks are the links that a machine's further cells share. They have a transport of their own, whose thread takes no loop's turns.
 type trunks struct {
+	// isPaced says that their poller pauses between rounds.
+	isPaced atomic.Bool
+
 	mu sync.Mutex
 	// These are nil until a further cell starts.
 	hub   *trunk.Hub
@@ -31,11 +35,19 @@ func (n *node) trunkHub() (_ *trunk.Hub, err error) {
 	start, net := time.Now(), new(trunkNetwork)
 	net.hub = trunk.NewHub(func() time.Duration { return time.Since(start) }, net)
 	options := transport.Options{Handler: net, Versions: n.first.core.SpeakableVersions, Log: n.first.config.Log}
+	options.Gather = func(round func() (isPaced bool)) { t.isPaced.Store(round()) }
 	if net.peers, err = n.first.peers.Share(uint8(trunk.Endpoint), options); err != nil {
 		return nil, err
 	}
+	net.peers.Poller().ReadsTrunks()
 	t.hub, t.peers = net.hub, net.peers
 	return t.hub, nil
+}
+
+// trunkBell is the cell's trunk.Bell.
+func (n *node) trunkBell(answer func()) func() {
+	ring := n.peers.Poller().Bell(answer)
+	return func() { ring(n.siblings.trunks.isPaced.Load()) }
 }
 
 // close follows the end of the last further cell.

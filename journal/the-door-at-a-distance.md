@@ -63,7 +63,7 @@ So two stalls in a row looked like a full network. It now goes by each link's qu
 | **the quickest round trips** | 0 | 1.8 s |
 | both | 0 | 2.0 s |
 
-My first guess was the second row, since a stall does make the door's rate too low. It was dropped. The four scenes of real overload in `overload_test.go` pass on nine seeds, with the change and without it.
+My first guess was the second row, since a stall does make the door's rate too low. It was [dropped](the-door-at-a-distance-single-stalls.patch). The four scenes of real overload in `overload_test.go` pass on nine seeds, with the change and without it.
 
 ## Under real overload
 

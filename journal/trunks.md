@@ -82,4 +82,6 @@ So my model of the network, in which all delay is due to our writes, flatters tr
 
 So a node with trunks takes a cell for each 2 cores, and not each 2.5: five on eight cores, which is also the most that 48 machines may have. That rests on the single runs above, of four and of seven cells. Five were not run.
 
-At full size, with five cells and a fifth of the target's traffic, two readings of the steady p99 were 115 and 143 ms. It had been 143 ms without trunks, on other hosts. **So no gain shows at that load.**
+At full size, with five cells and a fifth of the target's traffic, the median machine had 150 links and made 7,400 writes a second, where it had 900 and 9,200. The kernel and the tunnel still took about 31%.
+Two readings of the steady p99 were 115 and 143 ms. It had been 143 ms without trunks, on other hosts. **So no gain in latency shows at that load.** The full load has not been run with trunks.
+The roofline on those machines is two idle round trips and a sync, which is about 110 ms at p99.

@@ -87,3 +87,43 @@ The simulator's storm had missed all of them, since its devices never changed th
 | A will followed a DISCONNECT, 3 times in 400, with no fault. | A write met the client's reset, and closed the socket before the reader had the DISCONNECT. A request that was withdrawn for the hang-up could do the same. | Both leave the end to the reader. |
 | A device at its limit was refused while its dead node's connections still counted. | It asked for the place for only 1 s. | It asks for 10 s. |
 | A repeat of a `$` topic was dropped if only a wildcard matched it by then. | As with the QoS, it cannot be told from a message that was never wanted. | A flagged one is delivered. |
+
+## Figures
+
+The times are of `f577ab50`, on a 32-core virtual machine, with the two kinds of run in turn. Its host was busy.
+
+| run | Drover: commands a second (p99); enrolled | RabbitMQ 4.2.5, quorum queues, prefetch 128 | CPU withheld from both |
+|---|---|---|---|
+| 1 | 33,899 (217 ms); 1,055 | 4,913 (1,751 ms); 346 | 110 s |
+| 2 | 99,671 (69 ms); 1,940 | 5,063 (1,411 ms); 338 | 18 s |
+| 3 | 104,634 (72 ms); 1,471 | 3,634 (1,991 ms); 202 | 36 s |
+
+Both had 16 publishers with 256 commands in flight each. RabbitMQ was not tried with other windows, and this one may overload it.
+
+| run, with 200,000 sessions | enrolled a second | drain | PUBACK p99 before; during | unanswered | CPU withheld |
+|---|---|---|---|---|---|
+| 1 | no result within 110 s | | | | 1,411 s |
+| 2 | 3,045 | 4.02 s | 135; 274 ms | 5 | 325 s |
+| 3 | 2,824 | 2.41 s | 128; 139 ms | 21 | 419 s |
+
+The lab's 20,000 descriptors bounded the connections. The drain's time is from the kill to the end of `drover drain`. The live leavers close their devices over the next 10 s, which the p99 does not cover.
+The p99 also leaves out the unanswered commands, which were presumably on their way through the node that was killed.
+
+Memory was counted on three nodes with one cell each, as the heap after a collection and the stacks.
+
+| | for each |
+|---|---|
+| an offline session, among 24,000; among 60,000 | 5.9; 5.2 KB |
+| a connection, at first (9,000 of them) | 30.9 KB, of which about 15 were three stacks, and about 5 the log's cache, which has a bound of its own |
+| with a writer that starts only when the loop cannot write by itself (15,000; 4,500; 4,500) | 24.9; 27.3; 25.1 KB |
+| and outside the poller, whose coroutine is a second stack (4,500, twice, in turn with the last two) | 22.1; 19.9 KB. On three shared cores it delivered 22,500 and 25,300 a second, against 22,600 and 22,100. |
+
+**What is left.** A connection's last stack is 8 KB, and its objects about 10: the broker's channel, and the gateway's connection and channel, which are made for AMQP.
+A reader without a goroutine, on the poller's thread, would come to about 12 KB. I did not build it.
+Enrolling is about 3,000 a second on 12 nodes, and was not traced. A session takes four entries of the metadata in a row, and its queue wakes for a consumer that leaves at once.
+
+## Clients
+
+Paho's Go client has 35 tests for a broker, and Drover passes 32. One has a topic of 65,535 bytes. Two publish without waiting for another connection's SUBACK, and lose that race to a replicated subscription.
+paho-mqtt, MQTT.js in Chromium, HiveMQ's client and mosquitto's tools each resume a session at another node. Thirteen scenes are played on Drover and on RabbitMQ 4.2.5, and six of them differ, as docs/mqtt.md lists.
+The other rows of its table of differences come from RabbitMQ's manual as I remember it, and were not run.

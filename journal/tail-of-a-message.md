@@ -2,7 +2,7 @@
 
 A drain counts only if clients' p99 holds, and it did not hold even at rest. [The last run](cost-of-a-message.md) of `cell-dense` had a p99 of 93 ms, where it had had 22 before shelves. The targets are 10 ms, and 15 in the worst 5 s.
 
-**They are still missed.** The worst 5 s are about half as bad as they were, and the CPU for a message has hardly changed.
+**They are still missed.** In `cell` the worst 5 s are about half as bad as they were, `cell-dense` has not been timed since, and the CPU for a message has hardly changed.
 
 Times are from a 32-core virtual machine, three runs each, with several clusters side by side on cores of their own. The host withheld under 4 s of CPU in each run, of 560 to 870 s.
 
@@ -77,6 +77,20 @@ A log with over 256 busy streams and 4 GiB free then keeps up to six more segmen
 
 The machine grew quieter during those runs, which favours the second of each pair, so the profile's 3.5% is the surer figure. It was not timed on a quiet machine.
 
+## In turn with v0.5.0
+
+These are runs of `99d5c032`, with everybody's changes, on disk and with all 32 cores. The steady period was 7 s. The host withheld 2 to 7 s of CPU in each, of about 560.
+
+| | v0.5.0 | now | target |
+|---|---|---|---|
+| `saturate-1000-queues`: thousands a second | 380, 395, 388 | 388, 409, 407 | 1.3 times; it is 1.05 |
+| its µs for a message | 55.5, 53.3, 54.0 | 54.3, 51.3, 51.1 | 0.7 times; it is 0.95 |
+| `replace-busy`: p99 before, ms | 47, 49, 61 | 44, 51, 53 | 15 |
+| its worst 5 s in the move | 87, 76, 78 | **98, 98, 92** | 30 |
+| its seconds | 4.0, 3.4, 3.4 | 1.6, 1.4, 1.4 | |
+
+So the earlier single run's 1.13 times was not borne out. The move takes under half the time, and its p99 is a quarter higher.
+
 ## The rows that are missed
 
 | row | now | target | floor | what is in the way |
@@ -84,10 +98,11 @@ The machine grew quieter during those runs, which favours the second of each pai
 | `cell`: p99; worst 5 s | 23 to 28; 30 to 34 ms | 10; 15 | 4 | Some node is collecting for about 4% of the time, by the CPU that a collection takes. The barrier then still takes about a sixth of a loop that is 70% busy without it. A quarter of that is the clearing of Raft's messages, and the rest has no caller over 4%. On a disk that six nodes shared, a sync's own p99 was 7 to 14 ms. |
 | CPU for a message | 295 to 326 µs | 190 | 61 | A quarter is in the kernel. Outside the runtime no function has over 1.1%, and most of those are one miss of the cache. Reports and the steward's chores are about 6%. Nothing was tried beyond the above. |
 | garbage | 9.6 to 9.9 KB | 6 | 0 | Four copies of the body are 40% of it, and the log's cache 13%. Less garbage makes collections rarer, but the worst 5 s would still hold one, so this was not attempted. |
-| `saturate-1000-queues` | not timed against v0.5.0 again | 1.3 times its rate, at 0.7 of its CPU | 7 µs | The kernel, copies, checksums and ciphers are 44% of about 30 µs. Large frames and the log's chunks are 62% of its 11 KB of garbage. |
-| `replace-busy`, and quiet clients under overload | not timed again | | | Nothing was tried here. |
+| `saturate-1000-queues` | 1.05 times v0.5.0, at 0.95 of its CPU | 1.3; 0.7 | 7 µs | On four cores and in memory, the kernel, copies, checksums and ciphers are 44% of about 30 µs. Large frames and the log's chunks are 62% of its 11 KB of garbage. |
+| `replace-busy` | 51; 98 ms | 15; 30 | not computed | It was not profiled, and nothing was tried. |
+| quiet clients under overload | not timed again | 250 ms | | See [the door](the-door.md). |
 | transactions | 0.71 of v0.4.0 | | 0.75 | A commit is four entries in a row where it was three, [so that it fails closed](commits-fail-closed.md). Only [a second kind of receipt](atomic-commits.md) would save one. It was not built. |
-| order by key | 0.6 of a plain queue | 0.7 | | No work. |
+| order by key | 0.6 of a plain queue, when last timed | 0.7 | not computed | A busy key gets one message in a round trip, so its backlog is read from the log again. Those reads are 5% of a profile, and small entries 7%. Nothing was tried. |
 
 The cancel of a reply queue and an autoscaler's pattern had been mended before, in `d8695322` and `82c3b6c5`.
 

@@ -127,3 +127,11 @@ Enrolling is about 3,000 a second on 12 nodes, and was not traced. A session tak
 Paho's Go client has 35 tests for a broker, and Drover passes 32. One has a topic of 65,535 bytes. Two publish without waiting for another connection's SUBACK, and lose that race to a replicated subscription.
 paho-mqtt, MQTT.js in Chromium, HiveMQ's client and mosquitto's tools each resume a session at another node. Thirteen scenes are played on Drover and on RabbitMQ 4.2.5, and six of them differ, as docs/mqtt.md lists.
 The other rows of its table of differences come from RabbitMQ's manual as I remember it, and were not run.
+
+## What the third check found
+
+| find | cause | now |
+|---|---|---|
+| A will followed a DISCONNECT, or came twice, if a publish of that connection was still waiting. | Its node answered the successor only when it had finished, and so a slow end was taken for a failure. | The node says after 0.5 s that it is busy, and is asked again. A connection that has a successor lingers for only 1 s. |
+| A repeated PUBLISH with QoS 2 replaced a later retained message. | It was retained before it was known as a repeat. | It is not retained. |
+| A client that did not wait for its CONNACK published before its earlier will. | Its packets went ahead while its claim was on its way. | They wait for the claim's outcome. |

@@ -12,7 +12,9 @@ import (
 
 const (
 	// lingerMax is how long the publishes that a client has sent before it left may still take.
-	lingerMax = 10 * time.Second
+	// Once a successor waits for them, they have lingerOustedMax.
+	lingerMax       = 10 * time.Second
+	lingerOustedMax = time.Second
 	// An ousted connection looks so often, and so many times, whether its client's last packets have been read.
 	oustPause    = 20 * time.Millisecond
 	oustLooksMax = 25
@@ -169,12 +171,12 @@ func (c *Conn) Resume() {
 		return
 	}
 	c.isPumping = true
-	for (c.state == open || c.state == lingering) && !c.isBusy && len(c.backlog) > 0 {
+	for (c.state == open || c.state == lingering) && !c.isBusy && !c.isAttaching && len(c.backlog) > 0 {
 		next := &c.backlog[0]
 		if next.Type == mqtt.Publish && !next.isRetained && (c.HoldsPublishes() || c.followsAWill(next.Message)) {
 			break
 		}
-		if next.Retains && !next.isRetained {
+		if next.Retains && !next.isRetained && !c.publishes.isRepeat(next.Packet) {
 			c.retainNext()
 		} else {
 			c.serve(c.takeNext())
@@ -301,7 +303,7 @@ func (c *Conn) oust(done func(isSent bool)) {
 	if done != nil {
 		c.successors = append(c.successors, done)
 	}
-	if c.isOusted || !c.isServing() {
+	if c.isOusted {
 		return
 	}
 	c.isOusted = true
@@ -310,6 +312,7 @@ func (c *Conn) oust(done func(isSent bool)) {
 	look = func() {
 		switch looks++; {
 		case !c.isServing() || c.hasDisconnected:
+			c.hub.loop.After(lingerOustedMax, c.Abort)
 		case looks < oustLooksMax && !isServed():
 			c.hub.loop.After(oustPause, look)
 		default:

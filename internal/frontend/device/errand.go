@@ -10,7 +10,7 @@ import (
 
 const (
 	retryPause = time.Second
-	// willPatience is how long a successor waits for a will whose subscribers' queues do not answer. It is less than takeoverPatience.
+	// willPatience is how long a successor waits for a will whose subscribers' queues do not answer.
 	willPatience = time.Second
 )
 

@@ -31,8 +31,11 @@ const (
 	rollPeriod = time.Second
 	// orphanGrace is how long a node must have been down before its clients are given up.
 	orphanGrace = 5 * time.Second
-	// takeoverPatience is how long a new connection waits for the node of an earlier one.
+	// takeoverPatience is how long a new connection waits for a word from the node of an earlier one. That says within
+	// busyAfter if it needs longer. busyMax is well beyond what it can need, unless it cannot reach the metadata.
 	takeoverPatience = 2 * time.Second
+	busyAfter        = 500 * time.Millisecond
+	busyMax          = 10 * time.Second
 	// errandsMax is how many wills a node sends at once before it stops adopting more.
 	errandsMax = 4096
 )
@@ -68,7 +71,8 @@ type Hub struct {
 }
 
 // progress says whether a connection has ended, and whether its will has been sent too, if it has one.
-type progress struct{ HasEnded, IsSent bool }
+// IsBusy asks for the question again.
+type progress struct{ HasEnded, IsSent, IsBusy bool }
 
 // Stats are a hub's gauges and counters.
 type Stats struct {
@@ -87,7 +91,13 @@ func NewHub(l loop.Loop, b *broker.Broker, metadata Metadata, mesh *peer.Mesh, s
 			reply(progress{})
 			return
 		}
-		h.finish(p.Owner, func(isSent bool) { reply(progress{HasEnded: true, IsSent: isSent}) })
+		busy := l.After(busyAfter, func() { reply(progress{IsBusy: true}) })
+		h.finish(p.Owner, func(isSent bool) {
+			if busy.Pending() {
+				busy.Stop()
+				reply(progress{HasEnded: true, IsSent: isSent})
+			}
+		})
 	})
 	return h
 }
@@ -125,6 +135,10 @@ func (h *Hub) finish(o meta.Owner, done func(isSent bool)) {
 // succeed waits until an earlier connection has ended and its will has been retained, so that neither can undo what
 // the new one does. If its node does not answer, that learns of the end from a roll call.
 func (h *Hub) succeed(p meta.Predecessor, done func(isSent bool)) {
+	h.succeedBy(h.loop.Now()+busyMax, p, done)
+}
+
+func (h *Hub) succeedBy(deadline time.Duration, p meta.Predecessor, done func(isSent bool)) {
 	seize := func() {
 		if p.WillKey != "" {
 			h.errandFor(p.Owner).await(done).claim(true)
@@ -139,9 +153,12 @@ func (h *Hub) succeed(p meta.Predecessor, done func(isSent bool)) {
 		seize()
 	default:
 		h.desk.Ask(p.Sender.Node, p, takeoverPatience, func(answer progress, _ bool) {
-			if answer.HasEnded {
+			switch {
+			case answer.HasEnded:
 				done(answer.IsSent)
-			} else {
+			case answer.IsBusy && h.loop.Now() < deadline:
+				h.succeedBy(deadline, p, done)
+			default:
 				seize()
 			}
 		})

@@ -2,6 +2,7 @@ package device
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -50,12 +51,17 @@ type publish struct {
 	isSettled bool
 }
 
+// isRepeat reports whether a publish needs only its answer.
+func (p *publishes) isRepeat(packet *mqtt.Packet) bool {
+	return packet.QoS == 2 && p.unreleased.has(packet.ID)
+}
+
 func (c *Conn) publish(r request) {
 	p := &c.publishes
 	p.unanswered = append(p.unanswered, publish{costBytes: r.costBytes, id: r.ID, qos: r.QoS})
 	tag := p.answeredTag + uint64(len(p.unanswered))
 	c.Working(1)
-	if r.QoS == 2 && p.unreleased.has(r.ID) { // It is a repeat, and needs only its answer.
+	if p.isRepeat(r.Packet) {
 		c.Published(tag, 0, true)
 		return
 	}
@@ -108,8 +114,9 @@ func (c *Conn) retainNext() {
 		return
 	}
 	cmd, bytes := meta.PutRetained{VHost: c.client.VHost, Holder: c.owner}, 0
-	for _, r := range c.backlog[:min(len(c.backlog), retainedBatchMax)] {
-		if !r.Retains || bytes >= retainedBatchBytes || c.followsAWill(r.Message) {
+	for i, r := range c.backlog[:min(len(c.backlog), retainedBatchMax)] {
+		isRepeat := c.publishes.isRepeat(r.Packet) || r.QoS == 2 && slices.ContainsFunc(c.backlog[:i], func(earlier request) bool { return earlier.ID == r.ID })
+		if !r.Retains || isRepeat || bytes >= retainedBatchBytes || c.followsAWill(r.Message) {
 			break
 		}
 		err := cmp.Or(c.broker.MayPublish(r.Message), checkRetainedSize(r.Message))

@@ -81,7 +81,7 @@ func (c *Conn) attach(cmd meta.AttachDevice, limit *amqp.Error) {
 	c.hub.metadata.DoIf(cmd, wanted, func(r meta.Result, err error) {
 		c.isAttaching = false
 		pinging.Stop()
-		defer c.advanceEnd()
+		defer c.Resume()
 		switch {
 		case limit != nil && r.Attachment == nil:
 			c.fail(limit)

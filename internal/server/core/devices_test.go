@@ -598,3 +598,56 @@ func TestADeviceAtItsLimitOutwaitsItsDeadNode(t *testing.T) {
 		f.connect(1, "truck")
 	})
 }
+
+func TestASlowEndIsNotTakenForANodesFailure(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		watcher := f.connect(0, "watcher").subscribe("state", 1)
+		f.connect(4, "dead", clean).subscribe("stuck", 1)
+		truck := f.connect(1, "truck", withWill("state", "gone"))
+		truck.publish("elsewhere", "first")
+		f.nodes[4].loop.Pause()
+		truck.Publish("stuck", 0, false, "waits")
+		truck.Disconnect()
+		f.connect(2, "truck")
+		watcher.expectWithin(20 * time.Second)
+	})
+}
+
+func TestARepeatWithQoS2IsNotRetainedAgain(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		g := f.connect(0, "truck")
+		for _, pause := range []time.Duration{0, time.Second} {
+			old := &mqtt.Packet{Type: mqtt.Publish, QoS: 2, Retains: true, Message: devicetest.NewMessage("t", 2, "old")}
+			g.Publish("other", 1, true, "keeps the rest in one batch")
+			g.Ask(old)
+			g.Publish("t", 2, true, "new")
+			f.RunFor(pause)
+			g.Send(old)
+			f.RunFor(time.Second)
+			f.connect(1, "late", clean).subscribe("t", 1).expect("new^")
+		}
+	})
+}
+
+func TestAClientThatDoesNotWaitStillFollowsItsEarlierWill(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		watcher, n, takeovers := f.connect(0, "watcher").subscribe("state", 1), f.nodes[2], 0
+		for step := range 40 {
+			id := fmt.Sprint("truck", step)
+			old := f.connect(1, id, withWill("state", "offline"))
+			hasty := devicetest.Dial(n.loop, n.Broker, n.Devices, mqtt.Connect{ClientID: id, VHost: "/", User: "admin"})
+			hasty.Publish("state", 1, false, "online")
+			f.RunFor(time.Duration(step) * 100 * time.Microsecond)
+			hasty.Drop()
+			if f.RunFor(time.Second); old.IsClosed {
+				takeovers++
+				watcher.expect("offline", "online")
+			} else { // It has left before it could claim anything.
+				watcher.expect("online")
+			}
+		}
+		if takeovers == 0 {
+			f.Fatal("no step has had a takeover")
+		}
+	})
+}

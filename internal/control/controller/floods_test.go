@@ -76,6 +76,33 @@ func TestAFloodOfLookupsIsAnsweredOverManyTurns(t *testing.T) {
 	}
 }
 
+// After a blackout every node asks for every exchange at once, and one entry is the barrier of them all.
+func TestAFloodOfLeasesOnALargeExchangeIsGrantedOverManyTurns(t *testing.T) {
+	d, name := newDesk(t), meta.Name{VHost: "/", Name: "events-0"}
+	d.declare(1)
+	queue := d.m.state.Queues.Records()[1].Name
+	for i := range 15_000 {
+		d.apply(meta.Bind{Binding: meta.Binding{VHost: "/", Source: name.Name, Destination: queue, Key: fmt.Sprintf("%0200d", i)}})
+	}
+	d.lead()
+	l := d.m.leader
+	_, version := d.m.state.VHosts.Exchange(name)
+	_, next := meta.FreezeBindings(d.m.state, name).Page(0)
+	for _, request := range []protocol.Request{{Op: protocol.Lease, Name: name}, {Op: protocol.LeasePage, Name: name, Version: version, Serial: next}} {
+		for _, n := range d.nodes {
+			l.answerer.onRequest(l.roster.nodes[n], &request)
+		}
+		for _, read := range l.proposer.readers { // The desk commits nothing.
+			read()
+		}
+		l.proposer.readers = nil
+		first := len(d.nodes) - len(l.answerer.open)
+		if d.world.RunFor(10 * time.Millisecond); first > pagesPerTurn || len(l.answerer.open) > 0 {
+			t.Errorf("of requests of kind %d, %d were answered in the first turn, and %d never", request.Op, first, len(l.answerer.open))
+		}
+	}
+}
+
 func TestALeaderOfManyQueuesWaitsLongerForAReportThatIsUnderWay(t *testing.T) {
 	const queues = 5000
 	d := newDesk(t)

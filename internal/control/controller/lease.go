@@ -46,8 +46,30 @@ type lease struct {
 	changes []meta.RouteChange // not yet pushed
 	version uint64             // of the last change
 	waiters []leaseWaiter      // oldest first
-	// grant is the last Grant that had all bindings, encoded: holders tend to ask together.
-	grant []byte
+	// pages are those of the present version that were asked for lately, by their first serial: holders tend to ask together.
+	pages map[uint64]grantPage
+}
+
+// A grantPage is an encoded Grant that has bindings.
+type grantPage struct {
+	body    []byte
+	hasNext bool
+}
+
+func (l *lease) keep(serial uint64, page grantPage) {
+	if l.pages == nil {
+		l.pages = map[uint64]grantPage{}
+	}
+	l.pages[serial] = page
+}
+
+func pageOf(g *protocol.Grant) grantPage { return grantPage{meta.Encode(*g), g.Next != 0} }
+
+// isLargeGrant reports whether grant is known to answer with the first of several pages.
+func (ls *lessor) isLargeGrant(to ident.Node, name meta.Name, has uint64) bool {
+	l := ls.leases[name]
+	_, version := ls.state.VHosts.Exchange(name)
+	return l != nil && l.pages[0].hasNext && has != version && (has == 0 || l.holders[to] == nil)
 }
 
 type tenancy struct {
@@ -87,40 +109,47 @@ func (ls *lessor) grant(to ident.Node, name meta.Name, has uint64) protocol.Repl
 		ls.pushRoutes()
 		return protocol.Reply{Body: meta.Encode(protocol.Grant{Version: version})}
 	}
-	if l.grant != nil {
-		return protocol.Reply{Body: l.grant}
+	first, isKept := l.pages[0]
+	if !isKept {
+		g := protocol.Grant{Version: version, Exchange: &exchange, Unattended: ls.state.UnattendedBehind(name)}
+		if ls.state.Upgrade.Active >= clusterversion.Sixth {
+			g.Page, g.Next = meta.FreezeBindings(ls.state, name).Page(0)
+		} else {
+			g.Bindings = ls.state.VHosts.BindingsInForce(name)
+		}
+		first = pageOf(&g)
+		l.keep(0, first)
 	}
-	g := protocol.Grant{Version: version, Exchange: &exchange, Unattended: ls.state.UnattendedBehind(name)}
-	frozen := meta.FreezeBindings(ls.state, name)
-	if ls.state.Upgrade.Active >= clusterversion.Sixth {
-		g.Page, g.Next = frozen.Page(0)
-	} else {
-		g.Bindings = ls.state.VHosts.BindingsInForce(name)
+	if first.hasNext {
+		t.granted, t.grantedVersion = meta.FreezeBindings(ls.state, name), version
 	}
-	body := meta.Encode(g)
-	if g.Next == 0 {
-		l.grant = body
-	} else {
-		t.granted, t.grantedVersion = frozen, version
-	}
-	return protocol.Reply{Body: body}
+	return protocol.Reply{Body: first.body}
 }
 
 // page goes on with a grant. It needs no barrier, since it lengthens no lease.
 func (ls *lessor) page(to ident.Node, request *protocol.Request) protocol.Reply {
 	var t *tenancy
-	if l := ls.leases[request.Name]; l != nil {
+	l := ls.leases[request.Name]
+	if l != nil {
 		t = l.holders[to]
 	}
 	if t == nil || t.granted == nil || t.grantedVersion != request.Version {
 		return protocol.Reply{Err: meta.Errorf(meta.Precondition, "the grant of exchange '%s' has lapsed", request.Name.Name)}
 	}
-	var g protocol.Grant
-	g.Page, g.Next = t.granted.Page(request.Serial)
-	if g.Next == 0 {
+	_, version := ls.state.VHosts.Exchange(request.Name)
+	isShared := request.Version == version && request.Serial != 0
+	page, isKept := l.pages[request.Serial]
+	if !isKept || !isShared {
+		var g protocol.Grant
+		g.Page, g.Next = t.granted.Page(request.Serial)
+		if page = pageOf(&g); isShared {
+			l.keep(request.Serial, page)
+		}
+	}
+	if !page.hasNext {
 		t.granted = nil
 	}
-	return protocol.Reply{Body: meta.Encode(g)}
+	return protocol.Reply{Body: page.body}
 }
 
 // leaseOn returns the lease of an exchange that has the given version now.
@@ -136,7 +165,7 @@ func (ls *lessor) routeChanged(change meta.RouteChange) {
 	if l == nil {
 		return
 	}
-	l.version, l.grant = change.To, nil
+	l.version, l.pages = change.To, nil
 	if len(ls.unsent) == 0 {
 		ls.soon(ls.pushRoutes)
 	}
@@ -305,6 +334,6 @@ func (ls *lessor) sweep(name meta.Name, l *lease) bool {
 		kept = 0 // They have been told that it is gone.
 	}
 	maps.DeleteFunc(l.holders, func(_ ident.Node, t *tenancy) bool { return t.expires+kept <= ls.loop.Now() })
-	l.grant = nil
+	l.pages = nil
 	return len(l.holders) == 0
 }

@@ -1,13 +1,18 @@
 package controller
 
-// lookupsPerTurn take a few milliseconds to answer.
-const lookupsPerTurn = 256
+// So many of a kind take a few milliseconds to answer. A large grant and a page have up to a MiB of bindings each.
+const (
+	lookupsPerTurn     = 256
+	largeGrantsPerTurn = 2
+	pagesPerTurn       = 6
+)
 
-// lookups spreads the answers to a flood of questions about single queues over many turns. When many clients connect, or a node
+// lookups spreads the answers to a flood of questions about single queues, or for bindings, over many turns. When many clients connect, or a node
 // fails, every node asks about a thousand queues at once. Answered in one turn, those of a large cluster would
 // keep the leader from its heartbeats until it was voted out, and its successor would be asked the same.
 type lookups struct {
 	*term
+	perTurn  int
 	waiting  []func()
 	answered int // in this turn
 }
@@ -23,7 +28,7 @@ func (l *lookups) answerPart() {
 	if l.answered == 0 {
 		l.loop.Finally(func() { l.answered = 0 })
 	}
-	for ; len(l.waiting) > 0 && l.answered < lookupsPerTurn; l.answered++ {
+	for ; len(l.waiting) > 0 && l.answered < l.perTurn; l.answered++ {
 		l.waiting[0]()
 		l.waiting[0], l.waiting = nil, l.waiting[1:]
 	}

@@ -37,7 +37,8 @@ type answerer struct {
 	inspector *inspector
 	census    *census
 	chronicle *chronicle
-	lookups   lookups
+
+	lookups, largeGrants, pages lookups
 
 	stopLeases *stopLeases
 
@@ -74,7 +75,7 @@ func (a *answerer) onRequest(n *node, request *protocol.Request) {
 	case protocol.Claim:
 		a.answer(q, a.census.grant(n.ID, request.Claim))
 	case protocol.LeasePage:
-		a.reply(q, a.lessor.page(n.ID, request))
+		a.pages.add(func() { a.reply(q, a.lessor.page(n.ID, request)) })
 	case protocol.Locate:
 		a.lookups.add(func() { a.answer(q, a.tracker.locate(request.Group)) })
 	case protocol.LookupFresh:
@@ -117,7 +118,12 @@ func (a *answerer) read(q asked) {
 		record := a.state.Queues.Record(request.Group)
 		a.answer(q, record == nil || record.AcceptsSeal(request.Version))
 	case protocol.Lease:
-		a.reply(q, a.lessor.grant(q.from.ID, request.Name, request.Version))
+		grant := func() { a.reply(q, a.lessor.grant(q.from.ID, request.Name, request.Version)) }
+		if a.lessor.isLargeGrant(q.from.ID, request.Name, request.Version) {
+			a.largeGrants.add(grant) // To its holder, that is a slow link.
+		} else {
+			grant()
+		}
 	case protocol.Status:
 		a.whenInformed(func() { a.answerOffLoop(q, a.inspector.status()) })
 	case protocol.Queues:

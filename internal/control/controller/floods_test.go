@@ -103,6 +103,27 @@ func TestAFloodOfLeasesOnALargeExchangeIsGrantedOverManyTurns(t *testing.T) {
 	}
 }
 
+func TestAllWhoWaitForANewLeadersStatusShareOne(t *testing.T) {
+	d := newDesk(t)
+	d.declare(2000)
+	d.lead()
+	a := d.m.leader.answerer
+	cost := func(askers int) float64 {
+		return testing.AllocsPerRun(1, func() {
+			d.m.leader.roster.informed, d.m.leader.began = false, a.loop.Now()
+			for id := range uint64(askers) {
+				q := asked{from: d.m.leader.roster.nodes[d.nodes[1]], request: &protocol.Request{ID: id, Op: protocol.Status}}
+				a.open[q.key()] = struct{}{}
+				a.read(q)
+			}
+			d.world.RunFor(reportsWait + time.Second)
+		})
+	}
+	if one, many := cost(1), cost(100); many > 3*one || len(a.open) > 0 {
+		t.Errorf("one status takes %v allocations, and a hundred take %v, of which %d were not answered", one, many, len(a.open))
+	}
+}
+
 func TestALeaderOfManyQueuesWaitsLongerForAReportThatIsUnderWay(t *testing.T) {
 	const queues = 5000
 	d := newDesk(t)

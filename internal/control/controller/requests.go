@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"sync"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -17,6 +18,8 @@ const (
 	bulkBytesMin = 256 << 10
 	// refreshWait is how long a query gives leaders to answer a refresh.
 	refreshWait = 100 * time.Millisecond
+	// Statuses take at most one part in statusOneIn of the loop.
+	statusOneIn = 5
 	// jobsMax bounds the queries that pass over all views at once.
 	jobsMax = 2
 	// jobPatience is how long a feed waits for an answer, and so a query for its turn. partPatience is the same for a part of a list.
@@ -45,6 +48,9 @@ type answerer struct {
 	open        map[requestKey]struct{}
 	jobs        int
 	awaitingJob []func()
+	// awaitingStatus will share the next status, which is not begun before statusDueAt.
+	awaitingStatus []asked
+	statusDueAt    time.Duration
 }
 
 type requestKey struct {
@@ -125,7 +131,7 @@ func (a *answerer) read(q asked) {
 			grant()
 		}
 	case protocol.Status:
-		a.whenInformed(func() { a.answerOffLoop(q, a.inspector.status()) })
+		a.askStatus(q)
 	case protocol.Queues:
 		a.whenInformed(func() {
 			a.tracker.whenReadmitted(func() {
@@ -162,6 +168,29 @@ func (a *answerer) read(q asked) {
 		a.answerOffLoop(q, func() any { return entries })
 	default:
 		a.refuse(q, meta.Errorf(meta.Invalid, "the metadata leader does not know request %d: it runs an older Drover", request.Op))
+	}
+}
+
+// askStatus gives one status to all who wait for one. While many queues are in trouble, as after a blackout, each takes
+// a pass over those. All that had waited for a new leader would otherwise hold its loop until it was voted out.
+func (a *answerer) askStatus(q asked) {
+	if a.awaitingStatus = append(a.awaitingStatus, q); len(a.awaitingStatus) > 1 {
+		return
+	}
+	if rest := a.statusDueAt - a.loop.Now(); rest > 0 {
+		a.after(rest, func() { a.whenInformed(a.answerStatus) })
+	} else {
+		a.whenInformed(a.answerStatus)
+	}
+}
+
+func (a *answerer) answerStatus() {
+	began, askers := a.loop.Now(), a.awaitingStatus
+	build := a.inspector.status()
+	a.awaitingStatus, a.statusDueAt = nil, began+statusOneIn*(a.loop.Now()-began)
+	shared := sync.OnceValue(func() any { return encodedBody(meta.Encode(build())) })
+	for _, q := range askers {
+		a.answerOffLoop(q, shared)
 	}
 }
 

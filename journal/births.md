@@ -37,6 +37,8 @@ These ran at `43e42fec`, with 48 nodes of two threads each on one host of 32 cor
 | declare over AMQP | 90 s | **133 s** | 163 µs; 964 µs | 1.9 s |
 | `million-power-cut` | 5 s | **5.44, 6.18 s** | | the same runs as the import |
 
+On 56 machines, at `97ca09e6`, the declares took 143 s, and a blackout with 200,000 clients [took a minute](bugs/new-metadata-leaders-stall-after-a-large-blackout.md).
+
 All three miss their targets. A million queues fit the default limits at that memory.
 
 **Import.** About 22 s go to reading the file, 50 to 54 s to applying it, and 5 s to reading it back. The roofline is the leader's one loop, at about 40 s for its 40 µs.

@@ -4,7 +4,7 @@ When 200,000 clients connected at once to 56 machines, nodes closed up to 991 co
 
 Both were work that fed on itself. Each node sent up to 1,024 requests, and repeated them every 2 s, so the leader's line grew longer than the timeout, and was mostly repeats. Each reader had the same parts of the list encoded again, and gave up before its turn.
 
-`storm_test.go` in `control/controller` reproduces them, with a leader that takes 5,000 messages a second, and with a sort that takes 11 s. The fixes have not been run on those machines.
+`storm_test.go` in `control/controller` reproduces them, with a leader that takes 5,000 messages a second, and with a sort that takes 11 s. On those machines, a later blackout with as many clients [still closed 22,000 connections](bugs/new-metadata-leaders-stall-after-a-large-blackout.md).
 
 | | failed | messages to the leader |
 |---|---|---|

@@ -150,6 +150,33 @@ func TestACrowdThatConnectsAtOnceIsAnsweredAndAsksOnlyOnce(t *testing.T) {
 	}
 }
 
+// After a blackout, each session without a leader asks where its queue is, and does so again when that times out.
+func TestQuestionsThatTimeOutDoNotGetPastTheWindow(t *testing.T) {
+	const sessions, seconds, window = 20_000, 4, 1024
+	for name, isCached := range map[string]bool{"a queue in the cache": true, "an unknown one": false} {
+		r := newRig(t, 1, 3, 3)
+		r.declare(1)
+		r.converge(5 * time.Second)
+		h, group := r.bystander(), ident.Group(1<<40)
+		if isCached {
+			h.feed.Do(meta.DeclareQueue{VHost: "/", Name: "sought", Durable: true}, func(result meta.Result, _ error) { group = result.Queue.Group })
+			r.until("the queue", time.Minute, func() bool { return group != 1<<40 })
+		}
+		asked, answered := 0, 0
+		r.metaLeader().mesh.Handle(peer.ToController, func(ident.Node, []byte) { asked++ })
+		for i := range sessions * seconds {
+			after := time.Duration(i/sessions) * time.Second
+			if isCached {
+				after = time.Duration(i) * time.Second / sessions
+			}
+			h.loop.After(after, func() { h.feed.Locate(group, func([]ident.Node, bool) { answered++ }) })
+		}
+		if r.world.RunFor((seconds + 2) * time.Second); answered != sessions*seconds || asked > 2*window*seconds {
+			t.Errorf("with %s, %d questions were answered, and the leader got %d messages", name, answered, asked)
+		}
+	}
+}
+
 func TestLookupsOfOneNameThatWaitForTheirTurnShareARequest(t *testing.T) {
 	const clients, names = 20_000, 10
 	r := newRig(t, 1, 3, 3)

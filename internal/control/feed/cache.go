@@ -154,7 +154,7 @@ func (c *Client) Locate(g ident.Group, done func(nodes []ident.Node, gone bool))
 	var known []ident.Node
 	if entry := c.byGroup[g]; entry != nil {
 		known = entry.record.Holders()
-		if !entry.tried || !c.subscribed() {
+		if !entry.tried || !c.subscribed() || !hasRoom(c.sent) { // In a line, it would have its turn just before it timed out.
 			entry.tried = true
 			done(known, false)
 			return

@@ -64,6 +64,13 @@ func (cs *calls) fitWindow(nodes int) {
 	cs.sent.SetLimit(int64(min(max(clusterSentMax/max(nodes, 1), sentMin), sentMax) / 2)) // One vhost may take twice the limit.
 }
 
+// hasRoom reports whether a request on behalf of no vhost would be sent at once.
+func hasRoom(sent *fair.Account) bool {
+	h := sent.Holder("")
+	defer h.Reset()
+	return h.Take(1)
+}
+
 type call struct {
 	request            protocol.Request
 	resendAt, deadline time.Duration
@@ -91,7 +98,11 @@ func askFor[T any](c *Client, vhost string, r protocol.Request, timeout time.Dur
 			done(nil, meta.Errorf(meta.Unavailable, "too many requests are waiting for the metadata (%w)", health.MetadataRequests))
 			return nil
 		}
-		k.turn.Wait(1, func() { c.sendCall(k) })
+		k.turn.Wait(1, func() {
+			if !c.expired(k, c.loop.Now()) { // Otherwise each call that a sweep ends would send the next, past any window.
+				c.sendCall(k)
+			}
+		})
 	}
 	k.done = func(body []byte, err error) {
 		k.turn.Reset()

@@ -10,21 +10,29 @@ The metadata had nine leaders in 47 s. The loop of at least five took a single t
 
 ## Cause
 
-It is not known. Twelve nodes with 206,000 queues showed no turn over 0.4 s, and 48 nodes with a million, of which 10,000 were in use, recovered in 6 s.
+A turn takes every message that has arrived, and the leader's heartbeats wait for its end. So any flood that the leader cannot keep up with makes each turn longer than the last.
+
+The likeliest flood is of questions about where a queue is. Each session without a leader asks once a second, and gives up after a second.
+The window of requests did not hold those back: each call that timed out passed its place to the next, which was sent although it had timed out too.
+In a simulation, 80,000 such questions all reached the leader through a window of 1,024. Nine nodes with 60,000 queues in use showed it in the leader's stacks, during waits of up to 1.9 s.
 
 ## Fix
 
-Three kinds of work had no bound in a turn, and now have one. **None is shown to be the cause,** and the blackout has not been repeated.
+In part. **The blackout has not been repeated at full size.** Those nine nodes shared four cores with the lab and other tests, and had not recovered when they were stopped, before the changes or after them.
+With the changes their leader's loop still fell up to 1.7 s behind in the first 45 s, and 4.3 s later on. So that run shows no gain.
 
 | work | cost, by count | bound |
 |---|---|---|
-| All requests for the status wait 3 s for a new leader, and were then answered one by one. | 35 to 90 ms each, with 200,000 queues that clients look for | They share one status, and statuses take a fifth of the loop at most. |
+| Questions about where a queue is | one a second for each session | One that has timed out is not sent. While the window is full, the node's own record answers. |
+| Requests for the status wait 3 s for a new leader, and were then answered one by one. | 35 to 90 ms each, with 200,000 queues that clients look for | They share one status, and statuses take a fifth of the loop at most. |
 | A node's first report takes a pass over all placement groups, but counted only as its bytes. | 6 to 11 ms for each of 280 cells | The pass counts. |
 | Each lease on an exchange with many bindings encoded a MiB, and one entry released them all. | 4 ms for each cell and exchange | Pages are encoded once, and a few are sent in a turn. |
 
-The first fits the time of the stalls, but that run is not known to have asked for so many statuses. The third cannot be the cause, since its clients did not use those exchanges.
-A turn still takes every message that has arrived, from all links. That is the next suspect. The next run should fetch `/debug/pprof/goroutine?debug=2` from the leader while it stalls.
+The last was the first guess, and a wrong one: that run's clients did not use those exchanges.
+The turn itself is still unbounded. To cut it short would let timers judge peers whose messages are still unread, which needs care.
 
 ## Test
 
-No test shows the stall itself. In `control/controller`, `TestAllWhoWaitForANewLeadersStatusShareOne` and `TestAFloodOfLeasesOnALargeExchangeIsGrantedOverManyTurns` failed without their bounds. The second row has no test.
+`base/loop`: `TestATimerDoesNotWaitForAWholeFloodOfEvents` is expected to fail. It shows the unbounded turn, and not the whole outage.
+
+`control/controller`: `TestQuestionsThatTimeOutDoNotGetPastTheWindow`, `TestAllWhoWaitForANewLeadersStatusShareOne` and `TestAFloodOfLeasesOnALargeExchangeIsGrantedOverManyTurns` failed without their bounds. The third row has no test.

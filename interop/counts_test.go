@@ -234,6 +234,7 @@ func TestMQTTClientsAreCountedToo(t *testing.T) {
 	for range 30 {
 		await(sensor.Publish("no/body", 1, false, "m"))
 	}
+	await(sensor.Publish("state", 1, true, "kept for later"))
 	wantLine(t, h.command(t, "top", "connections", "--by", "publishes"), `sensor \(MQTT 3-1-1\)`)
 
 	var queues []struct{ Name string }
@@ -243,4 +244,33 @@ func TestMQTTClientsAreCountedToo(t *testing.T) {
 	awaitEqual(t, "the drops", func() map[string]string { _, rows := dropsAt(t, apiOf(h.node(0))); return rows },
 		map[string]string{"exchange amq.topic unroutable": "30 0 0 by lab", "queue " + queues[0].Name + " qos0_repeat": "1 0 0 by lab"})
 	wantLine(t, h.command(t, "drops"), `"no.body" +lab at .* \(sensor\)`)
+}
+
+func TestOversizedPublishesAndWaitingLettersAreShownUntilTheirVHostIsDeleted(t *testing.T) {
+	t.Parallel()
+	h := startClusterWith(t, cluster.Config{Nodes: 3, Args: []string{"--max-message-size", "1MiB"}})
+	a := apiOf(h.node(0))
+	rows := func() map[string]string { _, rows := dropsAt(t, a); return rows }
+	dial(t, h.node(1).AMQPURL()).send("amq.fanout", "k", "m")
+	a.do(t, "PUT /api/vhosts/b", `{}`, nil)
+	a.do(t, "PUT /api/users/old", `{"password": "secret", "tags": ""}`, nil)
+	a.do(t, "PUT /api/permissions/b/old", `{"configure": ".*", "write": ".*", "read": ".*"}`, nil)
+	c := dial(t, as(h.node(1).AMQPURL(), "old", "secret", "/b"))
+	c.queue("failed", table{"x-max-length": 1, "x-overflow": "reject-publish"})
+	c.queue("orders", deadLetterTo("failed", table{"x-message-ttl": 1, "x-overflow": "reject-publish", "x-dead-letter-strategy": "at-least-once"}))
+	c.send("", "orders", "a", "b", "c", "d")
+	must(t, c.another().Publish("amq.direct", "big", false, false, amqp.Publishing{Body: make([]byte, 2<<20)}))
+
+	const other = "exchange amq.fanout unroutable"
+	awaitEqual(t, "the drops", rows, map[string]string{"queue orders expired": "0 4 0", "exchange amq.direct too_large": "0 0 1 by old", other: "1 0 0 by lab"})
+	eventually(t, "the letters are shown as waiting", func() bool { return strings.Contains(h.command(t, "drops"), "WAITING: 3 dead letters in queue orders") })
+	wantLine(t, h.command(t, "explain", "orders", "--vhost", "b"), `Dead letters: +3 wait.*\nNext: +pass on`)
+	wantLine(t, h.command(t, "status"), "yet to be passed on: 3")
+
+	a.do(t, "DELETE /api/vhosts/b", "", nil)
+	a.do(t, "PUT /api/vhosts/b", `{}`, nil)
+	awaitEqual(t, "the drops of the new vhost", rows, map[string]string{other: "1 0 0 by lab"})
+	if _, page := fetchText(t, string(a)+"/api/vhosts/b"); !strings.Contains(page, `"confirm":0`) {
+		t.Errorf("the new vhost is %s", page)
+	}
 }

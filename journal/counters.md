@@ -61,3 +61,12 @@ Nodes report their p99 up to 3 s late, and many drains are shorter than that. `d
 - In Chromium beside 100,000 queues on eight nodes, under load and on three cores, the pages of drops, of the busiest and of a drain's record each came in under 0.5 s. That is one run.
 
 Two things that the browser's tests had relied on changed: a reload no longer forgets the chosen vhost, and moving back gives the true reason. Their helper now clears the vhost, and two expected texts name the reason.
+
+## What an independent check of the counters found
+
+Told only that messages were missing, and then that the cluster was slow, it found each cause with one command. It also found four wrong answers, which are mended:
+
+- **Dead letters that waited for a full target read as gone on,** and no command showed them. They are in neither of a queue's two counts. The status, `drops`, `explain` and `queue show` now name them.
+- **A message over the size limit was counted nowhere.** The socket's reader refuses it before the broker, where the counting is, sees it.
+- **A new vhost showed the counts and queue names of a deleted one of its name.** Keeping counts by name was meant for queues. A cell now forgets a vhost that any change since its last look has removed.
+- **A retained MQTT message without a subscriber counted as dropped,** although it is kept.

@@ -35,8 +35,25 @@ func NewBook(clock Clock, log *slog.Logger) *Book {
 // Tick moves the rates' windows on.
 func (b *Book) Tick() { b.windows.advance(b.clock.Now()) }
 
-// NoteDeparture says that a node has left the cluster, so that sums lack what it had counted.
-func (b *Book) NoteDeparture() { b.lostThrough = b.clock.Wall() }
+// NoteLoss says that sums may lack what was counted until now, for example since a node has left the cluster.
+func (b *Book) NoteLoss() { b.lostThrough = b.clock.Wall() }
+
+// KeepVHosts forgets the counts of all other vhosts, so that a tenant who is given one's name does not see them. The totals stay.
+func (b *Book) KeepVHosts(isKept func(vhost string) bool) {
+	for _, t := range [...]*table{&b.vhosts, &b.users, &b.exchanges} {
+		for name, m := range t.meters {
+			if !isKept(name.VHost) {
+				m.isGone, m.window = true, b.windows.number-1 // An account that still has it then finds a new one.
+				delete(t.meters, name)
+			}
+		}
+	}
+	for _, o := range b.Exits.recent.Keys() {
+		if !isKept(o.VHost) {
+			b.Exits.recent.Remove(o)
+		}
+	}
+}
 
 // Totals are a cell's counts since it started. They never fall, whatever its tables forget.
 type Totals struct {

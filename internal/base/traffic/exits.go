@@ -12,7 +12,7 @@ import (
 // A Reason says why a message left a queue or an exchange. Nodes exchange them by number, so only ever append to the list.
 type Reason uint8
 
-// The reasons. Explain describes them. The first three are those of exchanges.
+// The reasons. Explain describes them.
 const (
 	Unroutable Reason = iota
 	NotSaved
@@ -34,6 +34,7 @@ const (
 	Uncounted
 	// A gateway counts QoS0Repeat. The queue sees an acknowledgement.
 	QoS0Repeat
+	TooLarge
 	Reasons
 )
 
@@ -56,6 +57,7 @@ var reasons = [Reasons]struct{ name, text string }{
 	Damaged:           {"damaged", "no copy could read it, and an operator gave it up"},
 	Uncounted:         {"uncounted", "a leader lost sight of its last changes, so this queue's counts may be too low"},
 	QoS0Repeat:        {"qos0_repeat", "it had MQTT's QoS 0, and may have been delivered before"},
+	TooLarge:          {"too_large", "it was over --max-message-size"},
 }
 
 // String returns the reason's name, which is that of x-death where that has one.
@@ -65,7 +67,7 @@ func (r Reason) String() string { return reasons[r].name }
 func (r Reason) Explain() string { return reasons[r].text }
 
 // IsOfExchange reports whether exchanges have the reason, and not queues.
-func (r Reason) IsOfExchange() bool { return r <= ChannelError }
+func (r Reason) IsOfExchange() bool { return r <= ChannelError || r == TooLarge }
 
 // A Fate says what became of such a message.
 type Fate uint8
@@ -73,7 +75,7 @@ type Fate uint8
 // The fates.
 const (
 	Dropped      Fate = iota // it is gone
-	DeadLettered             // it was kept for a dead-letter exchange or the quarantine
+	DeadLettered             // it was kept for a dead-letter exchange or the quarantine, and may still wait for that
 	Refused                  // its publisher was told, by a return, a nack or an error, if it asked to be
 	Fates
 )
@@ -85,7 +87,7 @@ func (r Reason) Fates() []Fate {
 	switch r {
 	case Unroutable, NotSaved:
 		return []Fate{Dropped, Refused}
-	case ChannelError, QueueFull:
+	case ChannelError, TooLarge, QueueFull:
 		return []Fate{Refused}
 	case Expired, MaxLen, Rejected, DeliveryLimit, ConsumerLost, Unfinished:
 		return []Fate{Dropped, DeadLettered}

@@ -105,6 +105,21 @@ func (a *Access) UsersChangedSince(earlier *Access) (users map[string]bool, ok b
 	return users, true
 }
 
+// VHostsKeptSince returns what reports whether a vhost has existed all the time since an earlier Access, and so is still the same one.
+// If too many changes lie between the two to tell, isSure is false.
+func (a *Access) VHostsKeptSince(earlier *Access) (isKept func(vhost string) bool, isSure bool) {
+	steps, isKnown := a.stepsSince(earlier.Version)
+	dropped := map[string]bool{}
+	for _, s := range steps {
+		for _, d := range s.Drops {
+			dropped[d.VHost] = true
+		}
+	}
+	return func(vhost string) bool {
+		return earlier.HasVHost(vhost) && a.HasVHost(vhost) && !dropped[vhost]
+	}, isKnown || a.Version == earlier.Version || a.Version == earlier.Version+1
+}
+
 // RightsQuery says which Access a node has. If Next is set, it lacks the rows from that key on.
 type RightsQuery struct {
 	_       struct{} `cbor:",toarray"`

@@ -26,6 +26,7 @@ var measures = map[string]func(Rank) float64{
 	"messages":     func(r Rank) float64 { return float64(r.Stats.Ready + r.Stats.Unacked) },
 	"ready":        func(r Rank) float64 { return float64(r.Stats.Ready) },
 	"unacked":      func(r Rank) float64 { return float64(r.Stats.Unacked) },
+	"dead-letters": func(r Rank) float64 { return float64(r.Stats.Dead) },
 	"bytes":        func(r Rank) float64 { return float64(r.Stats.Bytes) },
 	"consumers":    func(r Rank) float64 { return float64(r.Stats.Consumers) },
 	"publish-rate": func(r Rank) float64 { return r.PublishRate },

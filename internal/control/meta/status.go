@@ -65,8 +65,10 @@ const BlockedMax = 10000
 
 // Totals sums the statistics of queues.
 type Totals struct {
-	Ready     int64 `json:"messages_ready"`
-	Unacked   int64 `json:"messages_unacknowledged"`
+	Ready   int64 `json:"messages_ready"`
+	Unacked int64 `json:"messages_unacknowledged"`
+	// Dead counts the dead letters, and the like, that their queues have yet to pass on.
+	Dead      int64 `json:"messages_dlx"`
 	Consumers int64 `json:"consumers"`
 	Exchanges int   `json:"exchanges"`
 	// Uncounted is how many queues the sums leave out: see QueueStatus.Uncounted.

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/traffic"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -65,7 +66,7 @@ func (n *counts) answered(msg *publisher.Message, f publisher.Fate) {
 	switch {
 	case f == publisher.Saved && msg.Terms.Options&queue.IsResult != 0:
 		return // A transaction has sent it twice: to ask its queues, and now to store it.
-	case f == publisher.Saved:
+	case f == publisher.Saved, f == publisher.Unroutable && msg.IsRetained:
 		n.AddForExchange(msg.Exchange, msg.SizeBytes, traffic.Routed)
 	case f == publisher.Unroutable:
 		outcome, fate := traffic.DroppedUnroutable, traffic.Dropped
@@ -146,4 +147,13 @@ func (c *Conn) NoteSkipped(queueName string, why traffic.Reason) {
 	outlet, exits := traffic.Outlet{VHost: c.vhost, Name: queueName, Reason: why}, &c.b.opts.Traffic.Exits
 	exits.NoteClient(outlet, c.account.Client)
 	exits.Note(outlet, traffic.Dropped, 1)
+}
+
+// NoteUnread counts a publish that was refused before its message had been read. The caller gives what it knows of the address.
+func (c *Conn) NoteUnread(exchange, routingKey string, why *amqp.Error) {
+	outlet := traffic.Outlet{VHost: c.vhost, Name: exchange, User: c.user, Reason: traffic.ChannelError}
+	if why != nil && why.Limit == health.MessageBytes {
+		outlet.Reason = traffic.TooLarge
+	}
+	c.b.opts.Traffic.Exits.NotePublish(outlet, traffic.Refused, c.account.Client, routingKey)
 }

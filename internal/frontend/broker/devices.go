@@ -7,6 +7,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/form"
+	"github.com/drover-mq/drover/internal/frontend/publisher"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
 
@@ -45,4 +46,14 @@ func (ch *Channel) DiscardQueue(q *meta.Queue, done func(*amqp.Error)) {
 	}
 	isMeant := func(found *meta.Queue) bool { return found.Group == q.Group && !found.Closed }
 	ch.deleteQueue(q.Name, isMeant, o, func(_ int, err *amqp.Error) { done(err) })
+}
+
+// PublishFromDevice is Publish for a message that is not mandatory, and that the caller may have retained.
+func (ch *Channel) PublishFromDevice(m amqp.Message, isRetained bool, tag uint64) {
+	ch.publishInTurn(m, publisher.Request{Tag: tag, IsRetained: isRetained})
+}
+
+// PublishWill is the same for PublishUnconfirmed.
+func (ch *Channel) PublishWill(m amqp.Message, isRetained bool) {
+	ch.publishInTurn(m, publisher.Request{Unconfirmed: true, IsRetained: isRetained})
 }

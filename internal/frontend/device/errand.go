@@ -110,7 +110,7 @@ func (e *errand) claim(seizes bool) {
 // The publish waits for a queue through an outage of any length. Another attempt would repeat it for all other queues.
 func (e *errand) send() {
 	e.sender, e.hasLost = e.hub.broker.ConnectTrusted(e.will.Client.VHost), false
-	e.sender.OpenSession(e).PublishUnconfirmed(e.will.Will, false)
+	e.sender.OpenSession(e).PublishWill(e.will.Will, e.will.RetainsWill)
 }
 
 // GaveUp implements broker.Sink.

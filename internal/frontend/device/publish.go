@@ -71,7 +71,7 @@ func (c *Conn) publish(r request) {
 		}
 		p.unreleased.add(r.ID)
 	}
-	c.channel.Publish(r.Message, false, tag)
+	c.channel.PublishFromDevice(r.Message, r.Retains, tag)
 }
 
 // Refused implements broker.Sink.

@@ -16,6 +16,7 @@ type (
 		Admit(done func(*amqp.Error))
 		Introduce(name, givenName string)
 		Traffic() (traffic.Figures, *traffic.Client)
+		NoteUnread(exchange, routingKey string, why *amqp.Error)
 		NotifyBlocked(func(reason string))
 		KeepWaiting() (done func())
 		Renew(*auth.Token) *amqp.Error

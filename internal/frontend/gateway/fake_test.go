@@ -43,6 +43,7 @@ func (b *fakeBroker) connect(_ login, vhost string, revoked func(*amqp.Error)) (
 
 func (b *fakeBroker) Admit(done doneFunc) { done(nil) }
 
+func (*fakeBroker) NoteUnread(string, string, *amqp.Error)      {}
 func (*fakeBroker) Introduce(string, string)                    {}
 func (*fakeBroker) Traffic() (traffic.Figures, *traffic.Client) { return traffic.Figures{}, nil }
 func (*fakeChannel) Traffic() traffic.Figures                   { return traffic.Figures{} }

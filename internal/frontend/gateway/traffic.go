@@ -3,7 +3,11 @@ package gateway
 import (
 	"cmp"
 
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/amqp1"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/traffic"
+	"github.com/drover-mq/drover/internal/mqtt"
 )
 
 // GivenName is what the client calls its connection, if anything.
@@ -34,4 +38,27 @@ func (s *Server) Traffic(q traffic.Query) (a traffic.Answer) {
 	}
 	a.Cut(q)
 	return a
+}
+
+// An unreadPublish is the address of a basic.publish whose content was refused.
+type unreadPublish struct{ exchange, routingKey string }
+
+// noteUnread counts a refusal by the reader, if that is of a publish over AMQP 0-9-1 or MQTT.
+func (c *conn) noteUnread(e *event) {
+	switch to, isPublish := e.performative.(unreadPublish); {
+	case c.broker == nil:
+	case isPublish:
+		c.broker.NoteUnread(to.exchange, to.routingKey, e.err)
+	case c.device != nil && e.err.Limit == health.MessageBytes:
+		c.broker.NoteUnread(mqtt.Exchange, unknownName, e.err)
+	}
+}
+
+// unknownName stands for a part of an address that was in the message.
+const unknownName = "(not read)"
+
+// noteUnread counts a transfer that has no message. Without a reason, there was no room for it.
+func (l *link) noteUnread(why *amqp.Error) {
+	to := cmp.Or(l.address, &amqp1.Address{Exchange: unknownName, Key: unknownName})
+	l.session.conn.broker.NoteUnread(to.Exchange, to.Key, why)
 }

@@ -82,6 +82,7 @@ func (s *session) transfer(e *event) {
 func (s *session) handOver(l *link, ticket broker.Ticket, e *event) {
 	if s.notePublish(e); e.message == nil {
 		s.conn.free(e.costBytes - itemBytes) // Published refunds the rest.
+		l.noteUnread(e.err)
 		s.work.RefuseTransfer(ticket, e.err, e.delivery.isSettled, s.track(l, e))
 		return
 	}

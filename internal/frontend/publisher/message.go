@@ -41,6 +41,8 @@ type Request struct {
 	SizeBytes             int
 	Exchange              string // as published, so that counting the answer need not read the message
 	Mandatory, Committing bool
+	// IsRetained says that MQTT keeps the message for later subscribers, so it is not dropped for want of a route.
+	IsRetained bool
 	// Unconfirmed says that nobody would hear a nack.
 	Unconfirmed bool
 	MayYield    bool // see broker.Ticket.MayYield

@@ -113,6 +113,8 @@ type Counts struct {
 	OldestSeconds int64 `json:"oldest_message_seconds"`
 	// GrowthRate is as in meta.Sum.Growth.
 	GrowthRate float64 `json:"growth_rate"`
+	// Dead counts the dead letters that it has yet to pass on. They are neither ready nor unacknowledged.
+	Dead int `json:"messages_dlx"`
 }
 
 // newQueue takes the result of downNodes.
@@ -125,7 +127,7 @@ func newQueue(q meta.QueueStatus, down []string) Queue {
 		}
 	}
 	if !q.Uncounted {
-		doc.Counts = &Counts{q.Stats.Ready, q.Stats.Unacked, q.Stats.Consumers, rabbit.OldestSeconds(q), meta.RankOf(q).Sum().Growth()}
+		doc.Counts = &Counts{q.Stats.Ready, q.Stats.Unacked, q.Stats.Consumers, rabbit.OldestSeconds(q), meta.RankOf(q).Sum().Growth(), q.Stats.Dead}
 	}
 	return doc
 }

@@ -32,7 +32,7 @@ paths:
         - {name: search, in: query, schema: {type: string}, description: Part of a name.}
         - {name: node, in: query, schema: {type: string}, description: Only queues that have or want a copy there.}
         - {name: troubled, in: query, schema: {type: boolean}, description: "Only queues that are moving, blocked or short of live copies."}
-        - {name: sort, in: query, schema: {type: string, default: name, enum: [name, age, bytes, consumers, deliver-rate, growth, messages, publish-rate, ready, unacked]}, description: Any but name puts the greatest first.}
+        - {name: sort, in: query, schema: {type: string, default: name, enum: [name, age, bytes, consumers, deliver-rate, growth, messages, dead-letters, publish-rate, ready, unacked]}, description: Any but name puts the greatest first.}
         - {name: reverse, in: query, schema: {type: boolean}}
         - {name: offset, in: query, schema: {type: integer, minimum: 0}}
         - {name: limit, in: query, schema: {type: integer, minimum: 0}, description: "0, the default, is no limit."}
@@ -635,6 +635,7 @@ components:
         messages_unacknowledged: {type: integer}
         consumers: {type: integer}
         exchanges: {type: integer}
+        messages_dlx: {type: integer, description: Dead letters that queues have yet to pass on.}
         queues_uncounted: {type: integer, description: "Queues whose figures are not known, and which these sums leave out."}
     Blocked:
       type: object
@@ -678,6 +679,7 @@ components:
         publish_rate: {type: number}
         deliver_rate: {type: number}
         down: {$ref: "#/components/schemas/Names", description: Those of its nodes that are down.}
+        messages_dlx: {type: integer, description: Dead letters that it has yet to pass on. They are neither ready nor unacknowledged.}
         growth_rate: {type: number, description: "Messages that come each second, less those that consumers take. It is left out if the queue is uncounted."}
         messages_ready: {type: integer}
         messages_unacknowledged: {type: integer}
@@ -728,6 +730,10 @@ components:
       type: object
       properties:
         drops: {type: array, items: {$ref: "#/components/schemas/Drop"}}
+        waiting:
+          type: array
+          description: The ten queues with the most dead letters that are yet to be passed on. It is left out if there are none, with `name`, and if the metadata does not answer.
+          items: {type: object, properties: {vhost: {type: string}, name: {type: string}, messages_dlx: {type: integer}}}
         complete_since: {type: string, format: date-time, description: "When a node last started, left or forgot some counts. What happened before may be counted only in part."}
         left_out: {$ref: "#/components/schemas/Names", description: "The nodes whose counts are missing: they are down, did not answer, or run an older release."}
         has_more: {type: boolean, description: The limit has cut the list.}

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/drover-mq/drover/internal/base/traffic"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
@@ -40,6 +41,8 @@ func coverageOf(found rabbit.Counted) Coverage {
 // Drops is the document of GET /v1/drops. The latest come first.
 type Drops struct {
 	Drops []Drop `json:"drops"`
+	// Waiting has the queues with the most dead letters that are yet to be passed on. It is left out if one name was asked for.
+	Waiting []WaitingLetters `json:"waiting,omitempty"`
 	Coverage
 }
 
@@ -62,7 +65,7 @@ type Drop struct {
 }
 
 func newDrops(found rabbit.Counted) Drops {
-	doc := Drops{make([]Drop, len(found.Exits)), coverageOf(found)}
+	doc := Drops{Drops: make([]Drop, len(found.Exits)), Coverage: coverageOf(found)}
 	for i, x := range found.Exits {
 		doc.Drops[i] = Drop{
 			VHost: x.VHost, Kind: "queue", Name: x.Name, Reason: x.Reason.String(), Explanation: x.Reason.Explain(),
@@ -102,7 +105,38 @@ func (s *server) drops(r *http.Request) (any, error) {
 		q.Name = new(query.Get("name"))
 	}
 	found, err := s.api.Counter().Gather(r, q)
-	return newDrops(found), err
+	doc := newDrops(found)
+	if err == nil && q.Name == nil {
+		doc.Waiting = s.waitingLetters(r, meta.QueueQuery{VHost: query.Get("vhost"), Search: q.Search})
+	}
+	return doc, err
+}
+
+// WaitingLetters counts those of one queue.
+type WaitingLetters struct {
+	QueueName
+	Dead int `json:"messages_dlx"`
+}
+
+// waitingLetters gives up if the metadata is slow, since the counts do not need that. It makes no pass over the queues unless there are some.
+func (s *server) waitingLetters(r *http.Request, query meta.QueueQuery) (waiting []WaitingLetters) {
+	const patience, queuesMax = 3 * time.Second, 10
+	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	defer cancel()
+	if status, err := s.metadata.Status(ctx); err != nil || status.Totals.Dead == 0 {
+		return nil
+	}
+	query.Sort, query.Limit, query.Brief, query.WithClosed = "dead-letters", queuesMax, true, true
+	list, err := s.api.Queues(r.WithContext(ctx), query)
+	if err != nil {
+		return nil
+	}
+	for _, q := range list.Queues {
+		if q.Stats.Dead > 0 {
+			waiting = append(waiting, WaitingLetters{QueueName{q.VHost, q.Name}, q.Stats.Dead})
+		}
+	}
+	return waiting
 }
 
 // dropsOfQueue is for an explanation, which must not fail for want of them.

@@ -252,6 +252,9 @@ func (s *server) explain(r *http.Request) (any, error) {
 	if doc.Next == nothingToDo || strings.HasPrefix(doc.Next, waitFor) {
 		doc.Next = cmp.Or(s.nextRepair(r.Context(), q), doc.Next)
 	}
+	if doc.Next == nothingToDo && q.Stats.Dead > 0 {
+		doc.Next = "pass on its dead letters. If they stay, a queue that they go to is full or unavailable, or their route is missing"
+	}
 	doc.Drops = s.dropsOfQueue(r, vhost, q.Record.FirstName())
 	return doc, nil
 }

@@ -84,6 +84,9 @@ func (o *operator) printStatus(s admin.Status) {
 	t.end()
 	o.printf("\n%d of %s live in %s; %s holding %s.\n", live, count(len(s.Nodes), "node", "nodes"), where,
 		count(s.Queues, "queue", "queues"), count(int(s.Totals.Ready+s.Totals.Unacked), "message", "messages"))
+	if s.Totals.Dead > 0 {
+		o.printf("Dead letters that have yet to be passed on: %s. `drover drops` says where.\n", number(int(s.Totals.Dead)))
+	}
 	if s.Totals.Uncounted > 0 {
 		o.printf("That leaves out the messages of %s, whose number is not known.\n", count(s.Totals.Uncounted, "queue", "queues"))
 	}
@@ -249,6 +252,11 @@ func (o *operator) printTraffic(queues []admin.Queue) {
 			fmt.Sprintf("%.1f", q.PublishRate), fmt.Sprintf("%.1f", q.DeliverRate), q.Consumers)
 	}
 	t.end()
+	for _, q := range queues {
+		if q.Counts != nil && q.Dead > 0 {
+			fmt.Fprintf(o.err, "%s also has %s to pass on.\n", printable(admin.QueueName{VHost: q.VHost, Name: q.Name}.String()), count(q.Dead, "dead letter", "dead letters"))
+		}
+	}
 }
 
 func explain() *cobra.Command {
@@ -281,6 +289,9 @@ func (o *operator) printExplained(doc admin.Explained) {
 	t.row("Desired:", list(q.Desired))
 	t.row("Voters:", list(q.Voters))
 	t.row("Learners:", list(q.Learners))
+	if q.Counts != nil && q.Dead > 0 {
+		t.row("Dead letters:", number(q.Dead)+" wait to be passed on")
+	}
 	t.row("Next:", doc.Next)
 	if doc.Remedy != "" {
 		t.row("Remedy:", doc.Remedy)

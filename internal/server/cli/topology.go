@@ -37,6 +37,9 @@ func showQueue() *cobra.Command {
 			t.row("Messages:", "not known until the queue has a leader")
 		} else {
 			t.row("Messages:", fmt.Sprintf("%s ready, %s unacknowledged, %s", number(q.Ready), number(q.Unacked), size(q.MessageBytes)))
+			if q.Dead > 0 {
+				t.row("Dead letters:", number(q.Dead)+" wait to be passed on")
+			}
 			t.row("Oldest:", time.Duration(q.OldestSeconds)*time.Second)
 			t.row("Rates:", fmt.Sprintf("%.1f/s in, %.1f/s out", q.Stats.PublishDetails.Rate, q.Stats.DeliverGetDetails.Rate))
 			t.row("Consumers:", q.Consumers)

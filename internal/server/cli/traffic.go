@@ -22,7 +22,8 @@ func drops() *cobra.Command {
 		Long: `Show the messages that left a queue or an exchange without an acknowledgement, the latest first.
 TEXT selects the queues and exchanges that have it in their name. Deleted queues are listed too.
 
-DROPPED messages are gone. DEAD-LETTERED ones went on to a dead-letter exchange or the quarantine.
+DROPPED messages are gone. DEAD-LETTERED ones were kept for a dead-letter exchange or the quarantine,
+and queues in which some still wait are listed below the table.
 REFUSED ones were returned or nacked, so their publisher could know.`,
 		Example: "  drover drops\n  drover drops orders --vhost shop",
 	}
@@ -58,6 +59,9 @@ func (o *operator) printDrops(doc admin.Drops) {
 		o.printf("No message was dropped, dead-lettered or refused.\n")
 	} else {
 		o.printf("\n  %s\n\n", strings.Join(meanings, "\n  "))
+	}
+	for _, w := range doc.Waiting {
+		o.printf("WAITING: %s in queue %s, not yet passed on. If they stay, their target is full, unavailable or missing.\n", count(w.Dead, "dead letter", "dead letters"), printable(w.String()))
 	}
 	if doc.HasMore {
 		o.printf("There are more: raise --limit, or give a name.\n")

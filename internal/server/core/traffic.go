@@ -16,6 +16,7 @@ type counter struct {
 	book *traffic.Book
 	// counting are the nodes whose counts were part of the cluster's sums at the last look. They are sorted.
 	counting []ident.Node
+	access   *meta.Access // at that look
 }
 
 // left counts some messages that have left a queue. A delayed exchange's own queue is shown as that exchange where it can be.
@@ -45,7 +46,25 @@ func (c *counter) noteDepartures(cluster *meta.Cluster) {
 		return !stays
 	}
 	if slices.ContainsFunc(c.counting, hasLeft) {
-		c.book.NoteDeparture()
+		c.book.NoteLoss()
 	}
 	c.counting = now
+}
+
+// noteVHosts has the book forget the vhosts that were deleted, also if their names are in use again. If it cannot tell which those are, it forgets all.
+func (c *counter) noteVHosts(cluster *meta.Cluster) {
+	if cluster == nil || cluster.Access == nil || cluster.Access == c.access {
+		return
+	}
+	earlier := c.access
+	c.access = cluster.Access
+	if _, onlyUsers := c.access.UsersChangedSince(earlier); earlier == nil || onlyUsers {
+		return
+	}
+	isKept, isSure := c.access.VHostsKeptSince(earlier)
+	if !isSure {
+		isKept = func(string) bool { return false }
+		c.book.NoteLoss()
+	}
+	c.book.KeepVHosts(isKept)
 }

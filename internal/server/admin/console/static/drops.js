@@ -1,7 +1,7 @@
 // The messages that left a queue or an exchange without an acknowledgement.
 
 import { api } from "./api.js";
-import { $, card, h, moment, number, show, spelled, table } from "./common.js";
+import { $, card, count, h, moment, number, placed, show, spelled, table } from "./common.js";
 import { wrapped } from "./list.js";
 import { queueAddress } from "./queues.js";
 
@@ -43,9 +43,11 @@ const unlessZero = (n, tone = "") => (n ? h(`b.toned.${tone}`, number(n)) : "");
 /** @type {(d: Drop) => unknown} */
 const place = (d) => wrapped(h("span.quiet", `${d.kind} `), d.kind === "queue" ? h("a", { href: queueAddress(d) }, spelled(d.name)) : spelled(d.name) || "(default)");
 
-/** @type {(doc: Coverage & {drops: Drop[]}) => unknown[]} */
+/** @type {(doc: Coverage & {drops: Drop[], waiting?: {vhost: string, name: string, messages_dlx: number}[]}) => unknown[]} */
 export const dropTable = (doc) => [
   lacking(doc),
+  ...(doc.waiting ?? []).map((q) => h("p.notice.busy", h("a", { href: queueAddress(q) }, h("b", placed(q))),
+    ` has ${count(q.messages_dlx, "dead letter")} to pass on. If they stay, their target is full, unavailable or missing.`)),
   doc.drops.length
     ? table(["Where", "Vhost", "Reason", "#Dropped", "#Dead-lettered", "#Refused", "First", "Last", "Last key", "Last client"], doc.drops.map((d) => [
       place(d), d.vhost, wrapped(h("b", d.reason), h("br"), h("span.quiet", d.explanation)),
@@ -72,6 +74,6 @@ export function dropsPage(parent) {
     typing = setTimeout(() => dispatchEvent(new Event("changed")), TYPING_MS);
   };
   parent.append(card("Messages that left without an acknowledgement",
-    [search, h("span.quiet", "Dropped ones are gone. Dead-lettered ones went on. Refused ones were returned or nacked.")], rows));
+    [search, h("span.quiet", "Dropped ones are gone. Dead-lettered ones were kept. Refused ones were returned or nacked.")], rows));
   return refresh;
 }

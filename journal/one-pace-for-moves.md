@@ -48,7 +48,7 @@ It served the real machines, but there a higher start does as much, with less ma
 
 | change | what it gained by itself |
 |---|---|
-| The start and the least rate grow with the usual confirm | In the model of a cluster with confirms of 70 ms that triple, 7.2 s became 3.2. |
+| The start and the least rate grow with the usual confirm | In the model of a cluster with confirms of 70 ms that triple, 7.2 s became 3.2, and under 2 with the last figures. |
 | The same with the usual confirm as it is learnt in mid-drain | That feeds on itself, since slow confirms would raise the least rate. Only the value from before the drain counts. |
 | A least rate of 50 a second for every node | It overran the model's clusters that bear less, and was dropped. |
 | Late confirms, and 2.5 times the tolerance for the mean | With the records that are put off, `dense-drain-churn` went from 6.16 to 3.37 s. |
@@ -69,6 +69,24 @@ At that moment status still counted 292,000 of 499,000 copies as left, and it na
 - **The leavers' cells waited for the scheduler for a third of their time,** probably near the least rate of 87 steps a second. Shelves alone had gone at over 500 in the earlier run, with no worse p99. At confirms of 35 ms the start is now 400, and the least rate 200.
 
 These three were found by reading that run's figures and the code. None was measured by itself on real machines.
+
+With all three, one run of `99d5c032` took **9.56 s**, verified on every node, and staying clients' p99 went from 197 to 253 ms. **The target of 5 s is still missed.**
+Nine of ten receivers had their copies after 3.4 s, and the median leader had finished after 3.3. Status counted the last copy after 7.9 s, and the leavers were empty after 7.7 to 9.4.
+The leavers' moves waited for the scheduler for a quarter of that time, and status still named the hung newcomer after 4.8 s, so the metadata's leader was probably still behind. We did not separate the two.
+The next things to try are fewer reports for each seat of a moving shelf, and a trace of the leavers' rates.
+
+## In turn with the code before
+
+This is one run each of `3ab8743b` and `137a47f5`, in turn, with the same lab and without the logging, on a host that withheld under 1%. The later commit has all other work of that time too.
+
+| | before: done, s | p99; steady, ms | after: done, s | p99; steady, ms |
+|---|---|---|---|---|
+| `drain-rack` | 2.64 | 30; 10.3 | 1.60 | 21; 10.0 |
+| `drain-rack-dead`, for queues with a majority | 2.59 | 20; 10.4 | 2.48 | 17; 10.6 |
+| its longest stall of a queue whose leader lives | | 274 | | 43 |
+| `100k-drain-rack`, with `idle=3s` | 2.85 | 99; 12.1 | **4.00** | 89; 13.5 |
+
+**With 100,000 queues the drain is slower, and hardly less felt.** Its steady load took 18.2 cores where it had taken 15.9, which leaves about half as much to spare. We did not trace that, nor what those slow confirms waited for.
 
 ## What the slow confirms wait for
 
@@ -94,12 +112,12 @@ That is unchanged, and now has a test. At 10 s an election and four changes need
 
 | row | where it stands | roofline, and what is in the way |
 |---|---|---|
-| `drain-rack`, `drain-rack-dead`: 1.5 s at 1.3 times | 1.8 to 2.7 s at 1.5 to 1.9 times, in the calmer runs | The moves take 3.7 s of CPU, and clients feel more than about 2 spare cores. So that is 1.9 s, and 0.3 s for the command, the plan and the end. At 0.86 s the p99 was 4.4 times. Two thirds of the queues move singly, at 0.7 ms each. |
-| `100k-drain-rack`: 1.5 s at 1.5 times | 3.0 s at 8.6 times with design 0. Design 2 has no clean run; we expect about 5 s. | It takes 11 s of CPU, so 2.5 s with every spare core, and over 5 s unfelt. Half is the boarding of queues that have just carried a message. |
+| `drain-rack`, `drain-rack-dead`: 1.5 s at 1.3 times | 1.6 s at 2.1 times, and 2.5 s at 1.6 times | The moves take 3.7 s of CPU, and clients feel more than about 2 spare cores. So that is 1.9 s, and 0.3 s for the command, the plan and the end. At 0.86 s the p99 was 4.4 times. Two thirds of the queues move singly, at 0.7 ms each. |
+| `100k-drain-rack`: 1.5 s at 1.5 times | 4.0 s at 6.6 times | It takes 11 s of CPU, so 2.5 s with every spare core, and over 5 s unfelt. Half is the boarding of queues that have just carried a message. |
 | `dense-drain-churn`: 3 s at twice | 3.4 s; see above | 6 s of CPU on six loops. Three seconds take a third of each. |
-| `million`: 5 s at twice | not run on one machine | On the simulated network the steps take 1.5 s. |
+| `million`: 5 s at twice | not run on one machine; 9.6 s at 1.3 times on 56 | On the simulated network the steps take 1.5 s. |
 | 10 µs to move an idle copy | 46 µs in `CostOfAMove` at 67 seats to a shelf, on a loaded machine | A shelf's 1.3 ms are 19 µs of that. The profile is flat. It needs groups of several hundred, and fewer look-ups for each seat. |
-| a stall of 0.2 s for queues whose leader lives | 0.18 to 0.34 s in simulation, at round trips of 16 ms; no clean run of real processes | Without silent nodes the longest wait there is 0.2 s, and is a handover. |
+| a stall of 0.2 s for queues whose leader lives | met in one run of `drain-rack-dead`, with 0.04 s; 0.18 to 0.34 s in simulation, at round trips of 16 ms; not timed on dense nodes | Without silent nodes the longest wait there is 0.2 s, and is a handover. |
 
 - **A restart in mid-drain** is planned around after half a second, since it looks like a death. Each waiting move with that node then replaces two copies, and evening out later brings them back.
   With 24,000 queues, 19,700 copies moved in place of 12,000, and most awake queues went singly while the node started. The next thing to try is that a node which returns takes back the moves that have not begun.

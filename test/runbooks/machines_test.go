@@ -75,6 +75,7 @@ func TestRetireARack(t *testing.T) {
 	s.serves()
 
 	s.has(s.run("drover drain --rack r3"), p.quotes(t, "Drained"))
+	s.has(s.run("drover drains"), "n3, n6", "done", "cancelled")
 	s.run("drover moves limit off")
 	if file, err := running.Search(load.Marker); file != "" || err != nil || running.API().Ready(t.Context()) == nil {
 		t.Fatalf("the drained node is ready, or has messages in %q (%v)", file, err)

@@ -97,6 +97,7 @@ func printDrainRecord(w io.Writer, r meta.DrainRecord) {
 	}
 	t.row("  Confirm p99 during:", during)
 	t.end()
+	fmt.Fprintln(w, "  Each p99 is that of the worst node, over a second or two.")
 	if r.IsPartial {
 		fmt.Fprintln(w, "  It was already under way when this record began.")
 	}

@@ -156,7 +156,7 @@ func TestMigratingPrioritiesAndDelays(t *testing.T) {
 	old.sendDelayed("timer", "due", 3_600_000, "still waits")
 	testMigratingPriorities(t, from, to)
 
-	account := startMover(t, from, to).finish(t, 0).of("amq.delayed.timer")
+	account := startMover(t, from, to).finish(t, 3).of("amq.delayed.timer") // One still waits, and will reach a moved queue there.
 	wantEqual(t, "why its messages stay", strings.Contains(account.Skipped, "once they are due"), true)
 	moved := dial(t, to.urls[0])
 	moved.sendDelayed("timer", "due", 10, "new")

@@ -67,7 +67,8 @@ These are eight nodes of four cells, with 4,000 queues and 30,000 messages a sec
 | **and that poller then makes rounds too** | 504, 504, 507 | 7.0, 6.6, 6.7 | 22, 17, 19 |
 
 So trunks now cost about the same CPU there, a millisecond more at the median, and a third less at p99. Such short runs hold few collections. The last row was timed as a prototype.
-What was kept counts only the trunks that are busy, so that heartbeats alone do not make a lone client wait for rounds. A lone client's confirm on a real cluster with trunks was not timed.
+What was kept counts only the trunks that are busy, so that heartbeats alone do not make a lone client wait for rounds. In turn with the commit before it, that took 509, 503 and 511 µs against 615, 574 and 583, at the same p99.
+A lone client's confirm on a real cluster with trunks was not timed.
 
 On twelve virtual machines of 8 cores, at 120,000 messages a second. These are **single runs**, on hosts that withheld up to 36% of a machine. The runs with trunks had no door, and other changes too.
 

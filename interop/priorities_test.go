@@ -148,13 +148,14 @@ func testToolsOnDelays(t *testing.T, h *herd, a client) {
 func TestMigratingPrioritiesAndDelays(t *testing.T) {
 	t.Parallel()
 	from, to := startDrover(t), startDrover(t)
+	testMigratingPriorities(t, from, to)
+
 	old := dial(t, from.urls[0])
 	old.exchange("timer", delayedType, table{"x-delayed-type": "direct"})
 	old.bound("due", "timer", "due", nil)
 	old.sendDelayed("timer", "due", 10, "has waited")
 	must(t, old.take("due").Nack(false, true))
 	old.sendDelayed("timer", "due", 3_600_000, "still waits")
-	testMigratingPriorities(t, from, to)
 
 	account := startMover(t, from, to).finish(t, 3).of("amq.delayed.timer") // One still waits, and will reach a moved queue there.
 	wantEqual(t, "why its messages stay", strings.Contains(account.Skipped, "once they are due"), true)

@@ -94,7 +94,7 @@ These are two runs of `cc1f1c2d`, on fresh machines. It [no longer wakes whole s
 
 At the full rate, copies went on leaving starved nodes after the drain. That is the late receiving and fetching, and it again spoilt the lab's check of the end.
 
-## What stands in the way
+## What stood in the way then
 
 [One pace for moves](one-pace-for-moves.md) has the later work on the first two, and corrects our reading of the first.
 
@@ -132,3 +132,38 @@ This is one run of each with `97ca09e6`, at 100,000 messages a second and with f
 - **Shared links did not move the latency here.** A confirm waits for links (59 ms at p99) and not for loops, and the kernel and the tunnel still take 30% of a machine.
 - **The power cut was bad, though nothing was lost.** Nodes took up to 13 s to load. Then each new leader of the metadata stood still for 3 to 5 s and was deposed, until 35 s after the start.
   29% of the publishes that were due meanwhile failed, 789,000 of them by a nack, and nodes closed 22,000 connections. The longest wait was 94 s. The target is 3 s.
+
+## After the metadata's inbox
+
+[The cause was only partly the pace](one-pace-for-moves.md): the metadata's leader took the seats' reports too slowly. These are two runs of `99d5c032` on fresh machines. The newcomers left maintenance by one command, together with the drain.
+Both were verified on every node. The check of the end has changed since the first runs, and no longer waits for copies that move on afterwards.
+
+| | 500,000 a second | 100,000 a second | the limit |
+|---|---|---|---|
+| CPU withheld: the median node; the worst | 7%; 42% | 9%; 49% | |
+| a bare round trip on eight links: median; p99 | 9 to 40 ms; 20 to 123 | 2 to 7 ms; 7 to 27 | |
+| the rack is retired | **18.6 s** | **9.6 s** | about 1.5 s |
+| no copy is left to move | 12.1 s | 7.9 s | |
+| a confirm before the drain: median; p99 | 80 ms; 1,745 | 22 ms; 150 | |
+| the worst 5 s of p99, before the drain and in it, through staying nodes | 9.9 s; 18.9 s | 197 ms; 253 ms | |
+| a delivery's p99 before the drain | 29 s | 129 ms | |
+| confirmed; lost, reordered or nacked | 33 million; none | 7.3 million; none | |
+| declaring, which here only the load did | 106 s | 118 s | |
+
+| rate | phase | nodes | half | 90% | last | up to the 90%: cores of 8 | MB/s sent | moves waited for the scheduler | for their steps | no move to lead |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 500,000 | lead 2.1 million changes | 45 | 4.3 s | 10.7 | 18.3 | 2.5 | 48 | 21% | 24% | 55% |
+| | receive | 14 | 7.9 | 8.2 | 17.7 | 2.3 | 62 | 0% | 10% | 90% |
+| | erase | 6 | 11.0 | 18.2 | 18.2 | 1.6 | 18 | 16% | 8% | 76% |
+| 100,000 | lead 2.1 million changes | 44 | 3.3 | 7.7 | 9.5 | 1.9 | 14 | 43% | 11% | 46% |
+| | receive | 15 | 3.3 | 3.4 | 8.5 | 1.7 | 13 | 0% | 15% | 85% |
+| | erase | 6 | 7.7 | 9.4 | 9.4 | 1.3 | 7 | 26% | 7% | 67% |
+
+What stands in the way now:
+
+1. **The pace, still.** At a fifth of the rate the drain raised the p99 by only 1.3 times, so there was room. Leaders waited for their scheduler for 43% of the time.
+2. **The hung newcomer.** Its share was blocked until the sixth or eighth second.
+3. **The end.** After the last copy had moved, the drain went on for 1.6 s in one run and 6.4 s in the other. In the second, one move was still running, and 65 MiB were left to copy.
+4. **The busiest queues, at the full rate.** The cluster now takes all 500,000 a second, where it took 445,000. The nodes' own p99 was 254 ms, but the lab's was 1.7 s, and deliveries fell 30 s behind.
+   So a few publishers waited in their sockets, and a few consumers did not keep up. The busiest queue has 18,000 a second, and one consumer with a prefetch of 4,096. That was not traced.
+5. **[The blackout](bugs/new-metadata-leaders-stall-after-a-large-blackout.md)** has had fixes since, and no second run.

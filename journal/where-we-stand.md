@@ -28,7 +28,7 @@ Since then came [shelves](shelves.md), [lazy starts](lazy-starts.md), [a flat ca
 
 1. **Revoked users:** [at a thawed node](bugs/thawed-node-admits-a-revoked-user.md), and [after a crash](bugs/deleted-user-returns-after-a-crash.md). A TTL can still end late if a blackout follows its queue's move within 20 s. One run of v0.6.0 had late TTLs too, untraced. Neither has a test.
 2. **The p99 on dense nodes.** `cell-dense` had 93 ms in [its last run](cost-of-a-message.md), and 22 ms before shelves were switched on. Boarding lukewarm queues after 5 s is the suspect. Try 60 s first.
-3. **[What stands in the way at full size](where-the-time-goes.md#what-stands-in-the-way):** the scheduler's pace for shelves, one busy queue in the tail, and packets between cells.
+3. **[What stands in the way at full size](where-the-time-goes.md#after-the-metadatas-inbox):** the scheduler's pace for shelves, one busy queue in the tail, and packets between cells.
 4. A dead leaver beside a needed member whose round trips take 10 s has not drained after a minute. A member that was away while shelves formed wakes all of their queues.
 5. A million queues take 111 s to import, and 130 s to declare. They are not born as seats. Their blackout has not been timed.
 6. After a blackout, 4,000 clients with a password each need about a minute. [Ten seconds would weaken a stolen disk](logins-after-a-move.md).

@@ -1,6 +1,6 @@
 # Tests that changed with births on shelves
 
-No second reader has checked these changes yet. The numbered rows answer [the review after shelves](review-after-shelves.md).
+[Two independent readers](review-after-births.md) have checked these changes. The numbered rows answer [the review after shelves](review-after-shelves.md).
 
 | test | what changed |
 |---|---|

@@ -1,6 +1,6 @@
 # A test that the simulator's own waking defeated
 
-No second reader has checked this change yet.
+An independent reader has since [checked the tests of that time](review-after-shelves.md), and lists what was not read.
 
 `TestPausesEndOnTimeThroughAMoveAndAPowerCut` failed on seed 1 with "the leader is not dormant". That check makes sure that a pause ends on a dormant copy.
 It used to ask whether the queue's state was folded, and [now asks](shelves.md) whether the copy has dropped its Raft. But on that seed the simulator itself wakes each copy's Raft after one turn in 30, and puts it to sleep after one in 300.

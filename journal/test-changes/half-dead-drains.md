@@ -1,6 +1,6 @@
 # Tests that changed with drains beside a half-dead node
 
-Nobody else has checked these yet. No seed, workload or timing has changed, and no limit has been loosened.
+[Two independent readers](review-after-births.md) have checked these. No seed, workload or timing has changed, and no limit has been loosened.
 
 | where | change | why |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Tests that changed when the queue and the channel were split
 
-No seed, workload or time limit of a fault test changed. No second reader has checked these changes yet.
+No seed, workload or time limit of a fault test changed. An independent reader has since [checked the tests of that time](review-after-shelves.md), and lists what was not read.
 
 | test | what changed |
 |---|---|

@@ -1,6 +1,6 @@
 # Tests that changed with the work on a message's tail
 
-Nobody else has checked these yet.
+[Two independent readers](review-after-births.md) have checked these.
 
 | test | change | why |
 |---|---|---|

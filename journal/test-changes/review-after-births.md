@@ -54,3 +54,41 @@ The reader found no change that v0.6.0 (427c2488) would misread. This is by read
 - The changes to `memnet` and `splice_test.go` that the note on backlogs lists.
 - The product's renamings in `meta`, `peer` and `wal`, which were only searched for changed encodings and words, and the admin API.
 - The two acts and the models' searches were not run. The simulator's scenes, the tests on real processes and the rest of `core` were not compared with and without births.
+
+## A further reading, up to 5c0052c8
+
+A further independent reader, who wrote none of these changes, read how the existing tests changed from f577ab50 to 5c0052c8, and the authors' notes afterwards.
+No limit was raised, no timing was eased, and no seed was dropped. One scene became easier.
+
+### Weaker since then
+
+1. **`interop`: `TestMigratingPrioritiesAndDelays`.** Exit code 3 is right while a delayed message waits. The first edit, in 5f8541a8, failed when the reader ran it: an earlier run of the mover in the same test still expected 0. The second edit passes, because the priorities now move before the delayed exchange exists. So the test no longer has a dry run that must accept a delayed exchange with a waiting message, or a second run that finds that exchange already moved. The note does not say so. The old order passes if both real runs expect 3, which the reader tried. That would restore both checks, and has not been done.
+2. **`controller`: the two tests of the inbox.** They require the same order, and a batch of the flood still fills a turn. But the weight of a shelf's report now comes from the tracker, and these tests and the new one supply it themselves. No test reads the tracker's count, so they would pass if it were always 0.
+
+### As strict since then, or stricter
+
+- `TestMovesKeepAUsefulRateWhereConfirmsWereSlowBefore` allows 2 s in place of 3.5 s, and passes.
+- The three repairs in the first table above are in the code. The runbook's test of retiring a rack also requires the record of drains.
+- `TestMQTTClientsAreCountedToo` adds a retained publish and expects the same drops, so that one must not count as dropped.
+- The gateway's stand-in has one more method. All other changes to files of tests add tests.
+
+### The rows of the authors' notes
+
+The first reading covers all of `revocations.md`, and the main rows of the six other notes. It does not name the following, which the further reader judged by reading.
+
+- **`links.md`.** Seeds with cells play other stories than before, so a seed that once found a bug need not reach it now. Three seeds in four can use trunks in a small cluster, which leaves fewer for cells without them. No limit changed, and deafness, delays and slow links reach the trunks. The door's model follows the product with the same bounds. `-roll.args` is empty by default.
+- **`path.md`.** `TestNoTurnGrowsWithTheNumberOfQueues` still takes the least of three runs of each size, with the same bound. The test of a hang-up has the same scene.
+- **`births.md`.** The two new tests of row 5 have real bounds, and check that their scenes are set. Row 9 compares more, though it first has each copy write its commit index. Row 10 adds a catcher and removes none. The watcher now follows queues that are born as seats. The two tests of lists only decode what they checked before. The rows on unedited tests are true to the earlier reading of scenes, and were not checked again.
+- **`pace.md`.** The stand-ins' new method changes no scene. The row on the inbox is judged above.
+- **`half-dead-drains.md`.** The three further lengths of a sync and the new signs only add.
+- **`skipped-queues.md`.** The check of open bugs still requires each to be listed, and no fixed one. The row on delays is judged above.
+- One planted bug now expects the simulator's two present messages for a missing flag, in place of a rule's name. None of these seven notes lists that. It is as strict.
+
+### Version 6, since then
+
+The reader found nothing that v0.6.0 (427c2488) would misread. This too is by reading, and no mixed cluster was run.
+
+- The answer that an MQTT connection's end needs longer, the changes to retained messages, and the trunks' bell lie behind version 6. So do pages of bindings: an earlier version still gets all bindings in one grant.
+- The status has one more total, of dead letters, under a key that v0.6.0 passes over. An older leader gives none, so `drover drops` then lists no waiting letters, and does not ask it for the new order of queues.
+- The reason `too_large` is the last of its list, and travels only in answers about traffic, which v0.6.0 is never asked and never asks for.
+- These decisions change at once: the first rate of moves, how much the metadata's leader takes and answers in a turn, one status for all who wait, fewer questions after a timeout, the later copying of bodies in the log, and dropping the rest of a plan that only evens out when a drain begins. Each is one node's own, and changes no format and no entry's result.

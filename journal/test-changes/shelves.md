@@ -1,6 +1,6 @@
 # Tests that changed when shelves replaced convoys
 
-Convoys are deleted, so their tests could not stay as they were. No second reader has checked these changes yet.
+Convoys are deleted, so their tests could not stay as they were. An independent reader has since [checked the tests of that time](review-after-shelves.md), and lists what was not read.
 
 | was | is | what changed |
 |---|---|---|

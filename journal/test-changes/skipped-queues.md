@@ -1,6 +1,6 @@
 # Tests that changed with the mover's exit codes
 
-Nobody but their author has checked these yet.
+[Two independent readers](review-after-births.md) have checked these.
 
 | test | change | why it is as strict |
 |---|---|---|

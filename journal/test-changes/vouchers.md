@@ -1,6 +1,6 @@
 # Tests that changed when vouchers replaced hints
 
-[Why they did](../logins-after-a-move.md). No second reader has checked these yet.
+[Why they did](../logins-after-a-move.md). An independent reader has since [checked the tests of that time](review-after-shelves.md), and lists what was not read.
 
 | test, in `amqp/auth` | change | why |
 |---|---|---|

@@ -148,14 +148,13 @@ func testToolsOnDelays(t *testing.T, h *herd, a client) {
 func TestMigratingPrioritiesAndDelays(t *testing.T) {
 	t.Parallel()
 	from, to := startDrover(t), startDrover(t)
-	testMigratingPriorities(t, from, to)
-
 	old := dial(t, from.urls[0])
 	old.exchange("timer", delayedType, table{"x-delayed-type": "direct"})
 	old.bound("due", "timer", "due", nil)
 	old.sendDelayed("timer", "due", 10, "has waited")
 	must(t, old.take("due").Nack(false, true))
 	old.sendDelayed("timer", "due", 3_600_000, "still waits")
+	testMigratingPriorities(t, from, to, 3)
 
 	account := startMover(t, from, to).finish(t, 3).of("amq.delayed.timer") // One still waits, and will reach a moved queue there.
 	wantEqual(t, "why its messages stay", strings.Contains(account.Skipped, "once they are due"), true)
@@ -164,13 +163,13 @@ func TestMigratingPrioritiesAndDelays(t *testing.T) {
 	moved.expect("due", "has waited", "new")
 }
 
-func testMigratingPriorities(t *testing.T, from, to side) {
+func testMigratingPriorities(t *testing.T, from, to side, exitCode int) {
 	old := dial(t, from.urls[0])
 	must(t, declaring("urgent", true, table{"x-max-priority": 5})(old))
 	old.sendRanked("urgent", 1, "low")
 	old.sendRanked("urgent", 5, "top")
 	wantEqual(t, "refusals of the dry run", strings.Join(startMover(t, from, to, "--dry-run").finish(t, 0).Refused, "; "), "")
-	startMover(t, from, to).finish(t, 0)
+	startMover(t, from, to).finish(t, exitCode)
 	moved := dial(t, to.urls[0])
 	moved.sendRanked("urgent", 3, "middle")
 	moved.expect("urgent", "top", "middle", "low")

@@ -22,7 +22,7 @@ func TestRabbitMQTakesTheDemandingApplications(t *testing.T) {
 func TestRabbitMQHasTheSamePriorities(t *testing.T) {
 	t.Parallel()
 	rabbit := startRabbitMQ(t)
-	testMigratingPriorities(t, rabbit, startDrover(t))
+	testMigratingPriorities(t, rabbit, startDrover(t), 0)
 	testMaxPriority(t, dial(t, rabbit.urls[0]), dial(t, rabbit.urls[0]))
 }
 

@@ -49,4 +49,3 @@ The split showed one bug. `KeepHeld` wrote its mark into memory that a snapshot 
 - `Channel`'s exported methods are one set. The package's comment says which of them a front end needs.
 - The session package still has its own meanings of *held* and *doubt*.
 - `test/layout` refuses an assignment or a bare call in the header of an `if` in these packages, but cannot tell whether a call in the condition has an effect. Some remain.
-- [test/layout](../test/layout/shape_test.go) lists the types that still have over 120 methods.

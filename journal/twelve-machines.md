@@ -32,7 +32,7 @@ The second row ended in a power cut, so the publishes that still waited count as
 **So the slow p99 was not gone. We had made it far worse, and one machine had not shown that.**
 
 - **The door was a regression.** It narrowed on the slowest machines, since their messages took over 100 ms. The busiest queues' publishers then fell up to 47 s behind, while all others ran at 70 ms.
-  The cluster had the capacity: without the door nobody waited over 0.7 s. We had only ever timed the door at three times the capacity, and on a quick network. [Its entry](the-door.md) has the cure.
+  The cluster had the capacity: without the door nobody waited over 0.7 s. We had only ever timed the door at three times the capacity, and on a quick network. [Its entry](the-door-at-a-distance.md) has the cure.
 - **Otherwise a slow message waits for loops and links, and not for disks.** Without the door, the p99 of the waits were 70 ms for a loop and 77 for a link, and a write took 0.12 ms. A confirm passes six turns and four links.
   The tail came from the one or two slowest machines, where three working loops were saturated while a quarter of the cores idled. So more cells won, once their links were shared.
 - **Half the load cost 85% as much.** Turns, packets and syncs fill whatever time there is.

@@ -7,8 +7,11 @@ As of 2027-01-10. `427c2488` (v0.6.0) is the latest release, with cluster versio
 v0.6.0 replaced mechanisms where earlier releases had added rules: [closed queues](closed-queues.md), [a limit that never drops](a-delivery-limit-never-drops.md), [marks in place of predictions](tools-mark-what-they-bring.md) and [one verdict on health](one-verdict-on-health.md).
 
 Since then came [shelves](shelves.md), [lazy starts](lazy-starts.md), [a flat catalog](flat-catalog.md), [bytes off the confirm path](bytes-off-the-confirm-path.md), [a door against overload](the-door.md) and [cheap users](half-a-million-users.md).
-[At the target's full size](where-the-time-goes.md) a rack's replacement fell from 119 s to 27, and takes 11.7 s at a fifth of the traffic. **The target is 5 s, and no target for the p99 holds.**
-**The product grew again,** to about 164,000 lines. v0.6.0 had 151,000, and v0.5.0 147,500.
+Then came [births on shelves](births.md), [shared links](trunks.md), [one pace for moves](one-pace-for-moves.md), [MQTT](mqtt.md), [counters](counters.md) and [a short manual](the-manual.md).
+
+[At the target's full size](where-the-time-goes.md) a rack's replacement takes 18.6 s, and 9.6 s at a fifth of the traffic. **The target is 5 s, and no target for the p99 in milliseconds holds.**
+[Real machines](twelve-machines.md) showed three faults that one machine and the simulator had hidden, so try each change of pace or admission there.
+**The product grew again,** to about 173,000 lines, of which MQTT has about 3,500. v0.5.0 had 147,500. No type has over 120 methods.
 
 ## What can still be lost or wrong
 
@@ -21,63 +24,64 @@ Since then came [shelves](shelves.md), [lazy starts](lazy-starts.md), [a flat ca
 | An exclusive queue that is given up with its node loses everything | It has one copy. |
 | A plain delete drops letters that have no route at that moment | Otherwise it could free no disk. |
 | A job whose publish met its queue's end can be committed twice | A nack would make the same copy. |
-| A consumer that walks away from a starved node can overtake its own messages, if its close has not arrived there | No node can tell. Five did so in one full-size run, and none in the next two. |
+| A consumer that walks away from a starved node can [overtake its own messages](bugs/busy-node-vouches-for-a-client-that-left.md), if its socket shows no hang-up there | No node can tell a close that has not arrived. An unread AMQP close on an open socket, and over 16 holders on a node, are not looked at. |
+| A revocation does not wait for a few silent nodes, so a deleted user's open connection there works for up to 15 s, and for a moment after a heal | To wait would fail every revocation for 15 s after a node's death. |
+| Whoever has the cluster secret can forge a login | [A drained node's clients need that trust.](logins-after-a-move.md#threat-model) v0.6.0 did not have it. |
+| `migrate` can say "done" while RabbitMQ's plugin holds delayed messages, or [one hops among skipped queues](bugs/migrate-strands-a-skipped-queues-letters.md) | It cannot count them. |
 | A move from RabbitMQ 4 strips AMQP 1.0, and a limit that is set at RabbitMQ in mid-move drops for about a second | Both happen at RabbitMQ. |
 
 ## Next, worst first
 
-1. **Revoked users:** [at a thawed node](bugs/thawed-node-admits-a-revoked-user.md), and [after a crash](bugs/deleted-user-returns-after-a-crash.md). A TTL can still end late if a blackout follows its queue's move within 20 s. One run of v0.6.0 had late TTLs too, untraced. Neither has a test.
-2. **The p99 on dense nodes.** `cell-dense` had 93 ms in [its last run](cost-of-a-message.md), and 22 ms before shelves were switched on. Boarding lukewarm queues after 5 s is the suspect. Try 60 s first.
-3. **[What stands in the way at full size](where-the-time-goes.md#after-the-metadatas-inbox):** the scheduler's pace for shelves, one busy queue in the tail, and packets between cells.
-4. A dead leaver beside a needed member whose round trips take 10 s has not drained after a minute. A member that was away while shelves formed wakes all of their queues.
-5. A million queues take 111 s to import, and 130 s to declare. They are not born as seats. Their blackout has not been timed.
-6. After a blackout, 4,000 clients with a password each need about a minute. [Ten seconds would weaken a stolen disk](logins-after-a-move.md).
-7. A quota of over an eighth of a core is not named. Leaders are elected anew when all disks stall together. Drains beside a sick node took up to 20 s more in v0.6.0, and have not been timed since.
-8. The stalls among the known issues, which had no work.
+1. **MQTT's wills** can be sent after a DISCONNECT, or twice. [Four independent checks](mqtt.md) have each failed the listener, and the last only for that. It may not be released until one passes.
+2. **[The blackout of a million queues](bugs/new-metadata-leaders-stall-after-a-large-blackout.md)** failed 29% of the publishes for a minute. Its fixes have had no run on real machines. A listing of all queues has also unseated the leader twice.
+3. **[What stands in the way at full size](where-the-time-goes.md#after-the-metadatas-inbox):** the pace, the hung newcomer, the drain's last seconds, and the busiest queues' clients.
+4. **One machine got slower in places.** `100k-drain-rack` takes 4.4 s, where `3ab8743b` took 2.8, with no better p99. Its steady CPU rose from 16 cores to 19. `dense-drain-churn` went from 1.8 s to 3.4.
+   A [bystander on a capped link](what-the-system-knows.md#what-is-left) went from 2.6 s to 11.3 in one seed. None of these was traced.
+5. [The p99 on dense nodes](tail-of-a-message.md) is 26 to 47 ms. Its 93 ms did not come again, so boarding had not been the cause. Under overload, quiet clients [wait 1 to 2 s](the-door-at-a-distance.md).
+6. A million queues take [75 to 81 s to import](births.md), and 106 to 143 s to declare.
+7. After a blackout, 4,000 clients with a password each need about a minute. [Ten seconds would weaken a stolen disk](logins-after-a-move.md).
+8. RabbitMQ 4.2.5 still has no time for our drain. The script does end with 6 nodes and 400 queues without load, in about 10 s.
+9. The stalls in the known issues, which had no work.
 
 ## Not checked by anybody else
 
-- The act `metadata-recovery`, which now [judges the wait](test-changes/waits-after-a-blackout.md) that P31 and P94 allow.
-- The new judge of "drained" in the act `idle`, and the changed tests of [backlogs](test-changes/backlogs.md) that landed last. Seven of the ten [tests that got weaker](test-changes/review-after-shelves.md) are not mended.
-- The last two fixes of `migrate`, and closed queues over AMQP 1.0.
+- The fixes of the counters and of `migrate` that followed their checks, and closed queues over AMQP 1.0.
 - The whole promise check with three cells, or with named anchors. A quota on a real file system.
-- Shelves in the console. The model lacks seats with cold files.
+- The model lacks seats with cold files.
+- [The second readers](test-changes/review-after-births.md) left three things weaker: the scheduler's model tolerates 2.5 times the slowdown, one of its tests requires an eighth and not a tenth, and the inbox's tests supply their own count of seats.
 
 ## Leads
 
-- `TestKeys` can draw three keys with long pauses, and then needs about its whole limit. It failed so once.
-- `TestAFirstCellThatKeepsItsClientsShares…` and `TestNoTurnGrowsWithTheNumberOfQueues` each failed once on a crowded machine. Neither was traced.
-- In a cluster that still levels after a drain, the lab's check of the end compares listings of different moments, and fails.
-- `drover moves limit` does not count single queues of under 32 KiB.
+- `TestKeys` can draw three keys with long pauses. It failed so once, and 200 seeds have passed since.
+- `TestAFirstCellThatKeepsItsClientsShares…` and `TestNoTurnGrowsWithTheNumberOfQueues` failed on a crowded machine, and were changed. Both causes are inferred.
+- One of three drains of 200,000 MQTT sessions gave no result in 110 s, on a starved host.
 - The thresholds of the verdict on health were tuned on one noisy machine.
 - `TestAConsumerOfLargeMessagesKeepsUpWithTheirPublishers` misses its limit with three of ten other seeds, as it did before.
 - `TestCopiesThatWait` failed once under load. A survey's lost question is now asked again, but that cause is inferred.
 - Grants go by the highest recent figure. One scene stops at exactly three times the limit, which is no proof.
-- A follower whose load of the log hangs still counts as caught up, and 64 hung loads block a node's others.
 - An imported queue whose route never works keeps its letters without a warning. A retry loop whose headers hold only one record of death can fill the quarantine with a brought message.
 - A repaired node that stayed empty could not be reproduced. One cause was fixed, and the first sighting may have had another.
 - Many new tests were not seen to fail without their change, among them those of the console, of the evidence for an operator, and of the envelope.
 
 ## The last checks
 
-- An independent check played 81 drains of 3,000 to 40,000 queues, with dead, paused, slow and returning nodes, old disks and blackouts, and a roll from v0.6.0. It saw no lost or reordered message, and no stuck drain. It found late TTLs, and a limit on moves that was passed.
-- The whole promise check ran at `377a6afb`, under a load of 160, and before the fixes of merging, of TTLs and of resting spills. 221 promises held, and two broke. Two consumers with a prefetch of 1 fell behind (P99), and a stuttering node was not named in 30 s (P240).
-  Run alone on a calmer machine, both acts held with the same seed. That points to the load, and does not prove it. The acts `idle` and `access` held at `eb1db2ac`, with three cells.
+- An independent check of `3ab8743b` played seven drains of 48 nodes, and idle queues with the older features. It saw no loss, and found [one wrong answer](bugs/repaired-disk-stays-old.md).
+- The whole promise check ran just before `5f8541a8`, with seed 30917. We ran it beside CI by mistake, at a load of up to 775. 223 promises held, and three of time broke: delays came up to 29 s late (P74),
+  a consumer fell behind (P99), and a lossy node was not named in 20 s (P140). P99 had also broken under load at `377a6afb`.
 
 ## In turn with v0.5.0
 
-These are three runs each on one 32-core machine, of `89700a8e`, with the same lab. The host withheld 2,309, 351 and 17 s of CPU from v0.5.0's runs, and 540, 37 and 133 s from ours, of about 1,500.
+These are three runs each of `100k-drain-rack` on one 32-core machine, with `5c0052c8` and the same lab. The host withheld 11, 3 and 6 s of CPU from v0.5.0's runs, and 4, 25 and 2 s from ours, of about 1,000.
 
 | | v0.5.0 | now | target |
 |---|---|---|---|
-| `100k-drain-rack`, s | 16.5, 6.6, 7.4 | 4.3, 2.7, 2.8 | 1.5 |
-| its worst 5 s of p99, ms | no result, 200, 73 | 485, 106, 137 | 1.5 times steady |
-| its steady p99, ms | no result, 44, 17 | 65, 17, 16 | |
-| its resident bytes for a copy, 20 s after the declares | 14,000 to 14,500 | 15,500 to 16,900 | 1,000 |
-| `drain-rack-dead`, for queues with a majority, s | 14.4, 5.4, 2.8 | 3.4, 2.2, 4.0 | 1.5 |
-| its worst 5 s of p99, ms | 6,914, 33, 18 | 328, 24, 31 | 1.3 times steady |
+| done, s | 10.0, 7.8, 7.8 | 4.9, 4.3, 4.4 | 1.5 |
+| the worst 5 s of p99, ms | 105, 72, 96 | 101, 95, 87 | 1.5 times steady |
+| the steady p99, ms | 17, 16, 16 | 14, 17, 15 | |
+| steady cores | 17.2, 16.1, 16.3 | 19.0, 18.9, 19.3 | |
+| resident bytes for a copy, 3 s after the declares | 14,000 to 15,200 | 3,100 to 3,400 | 1,000 |
 
-So 100,000 queues move over twice as fast, and clients feel it no less. With 12,000 the ranges overlap. The memory is worse, probably because what the declares took had not been given back yet.
+`89700a8e` had taken 4.3, 2.7 and 2.8 s beside v0.5.0's 16.5, 6.6 and 7.4, at a p99 of 485, 106 and 137 ms, on a host that withheld far more.
 
 ## CI
 
@@ -88,3 +92,5 @@ So 100,000 queues move over twice as fast, and clients feel it no less. With 12,
 | `c9d9ed9e` | 1,147 | passed |
 | `d77d74e8` | 1,798 | failed, under a load of 100: seven tests of simulated clusters. Five led to fixes of the product, and two tests were changed |
 | `89700a8e` | 1,412 | passed. That is near the 25 minutes that we allow ourselves |
+| `ca091d60` | 1,746 | failed, under a load of 100: three faults of the product (commands' overtime, a list's memory, [a stale copy's promotion](bugs/stale-copy-is-promoted.md)), and races in two tests |
+| `f577ab50` | 1,969 | failed, under load: three tests that their changes had outdated, and a build whose cache we had trimmed under it |

@@ -22,6 +22,8 @@ Two options lost. To ask before every login would put the metadata on the path o
 
 A standstill of 0.6 s now costs each cell one question, and its next logins one round trip. Connections that were open already go on until the feed arrives.
 
+The first version panicked on a node that thawed before it had ever been fed. Four storms of the simulator found that, which I had not run.
+
 ## Test
 
 `core`: `TestAThawedNodeAdmitsNoUserWhoWasDeletedMeanwhile` freezes a follower and the leader, also a second time while the question is out. `gateway` and `web` have `TestANodeThatMayLackARevocationAsksBeforeItAcceptsALogin`.

@@ -1,5 +1,7 @@
 # MQTT
 
+**The listener may not be released until an independent check passes it.** [Four have failed it](#the-verdicts), and three bugs of wills are open.
+
 ## The problem
 
 A trial by an independent user found that those who have a million queues mostly run devices over MQTT, and could not connect.
@@ -135,3 +137,32 @@ The other rows of its table of differences come from RabbitMQ's manual as I reme
 | A will followed a DISCONNECT, or came twice, if a publish of that connection was still waiting. | Its node answered the successor only when it had finished, and so a slow end was taken for a failure. | The node says after 0.5 s that it is busy, and is asked again. A connection that has a successor lingers for only 1 s. |
 | A repeated PUBLISH with QoS 2 replaced a later retained message. | It was retained before it was known as a repeat. | It is not retained. |
 | A client that did not wait for its CONNACK published before its earlier will. | Its packets went ahead while its claim was on its way. | They wait for the claim's outcome. |
+
+## What the fourth check found
+
+Promises 1 to 6 and 8 held, in four runs under load with faults and in its scripts. Promise 7 broke in three ways, which are all open:
+
+- [A will follows a DISCONNECT](bugs/will-follows-a-disconnect.md), if the device's next node has just been cut off.
+- [That node repeats a will](bugs/next-node-repeats-a-will.md) that a healthy node is sending.
+- [Two successors each send a will.](bugs/two-successors-send-a-will.md)
+
+It also saw the following, none of which has been traced or changed.
+
+- A deleted user's will is sent, since a will's permission is checked only when its client connects. The page said that, and now names this consequence.
+  Whether it should be so is undecided: a watcher needs the "offline", but whoever deletes a stolen device's user expects no more of its messages, and this one may be retained.
+- A will followed a DISCONNECT that was queued behind 3 to 10 MB of blocked publishes, in two scripts. In one the client closed with bytes unsent, so the node probably never had the DISCONNECT. The other has no capture, and earlier checks saw it too.
+- A restored session's messages come after 0.9 to 1.2 s, which failed a script that waits for 1 s.
+- One CONNACK of a takeover came after 6.01 s, where the page says about 2 to 6. Under load some took 15 s, counting connections to nodes that were failing.
+
+## The verdicts
+
+| check | verdict | for |
+|---|---|---|
+| first | failed | two losses of messages, and repeated wills |
+| second | failed | a stale retained message, and a will after a DISCONNECT with no fault |
+| third | failed | a will after a DISCONNECT, a will twice, and a retained message that a repeat replaced |
+| fourth | failed | a will after a DISCONNECT, and two ways to a will twice |
+
+## What to try
+
+Each round of fixes to wills has left another bug, since each node decides by its own view whether a will's sender has failed. The metadata alone should decide that.

@@ -4,6 +4,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [will-follows-a-disconnect](will-follows-a-disconnect.md) | An MQTT will is sent after a DISCONNECT, if the device's next node has just been cut off |
+| [next-node-repeats-a-will](next-node-repeats-a-will.md) | An MQTT will comes twice, if the device's next node has just been cut off |
+| [two-successors-send-a-will](two-successors-send-a-will.md) | Two healthy nodes each send an MQTT will, if its device tries one and then the other |
 | [closing-a-crowd-delays-other-vhosts](closing-a-crowd-delays-other-vhosts.md) | Closing a channel with thousands of consumers holds up other vhosts |
 | [memory-alarm-stops-workers-that-publish](memory-alarm-stops-workers-that-publish.md) | Under the memory alarm, a worker that publishes cannot work its backlog off |
 | [only-sound-copy-needs-an-operator](only-sound-copy-needs-an-operator.md) | A queue can need an operator although each of its messages has a sound copy |

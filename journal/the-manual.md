@@ -123,3 +123,10 @@ The lesson is that a shortened promise loses its conditions first, since they ar
 | "Try it" waited for ever | `drover dev` already exited at a taken port, but the README ran it in the background and polled. It now runs in the foreground, and nothing loops. |
 
 The changelog's upgrade steps for past releases were left as they are. Those of v0.6.0 begin with the three that most operators need.
+
+## A second reader
+
+Another independent reader then set up a cluster, moved an application with a retry loop, and retired a rack. No message was lost, but that reader guessed three times: the syntax of `--skip`, the flag `--vhost`, and whether a new rack without copies was ready.
+A repeated `--skip` silently kept only the last pattern, and is now refused. The pages say all three things now, and nobody has read them since.
+
+These remain: a pattern that matches nothing gets no note; Ctrl-C on an idle `migrate --follow` shows no sign for 22 s; and stopping a removed node logs that it is down.

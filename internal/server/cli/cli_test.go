@@ -179,6 +179,8 @@ func TestNothingThatWasAskedForIsSilentlyLeftOut(t *testing.T) {
 	sh.run("maintenance on --rack r3 --rack r2").expect(0, "n2", "n3", "n5", "n6")
 	sh.run("maintenance off --rack r9 --rack r2").expect(exitError, `no rack "r9"`)
 	sh.run("safe-to-stop --rack r1 --rack r2").expect(exitRefused)
+	sh.run("migrate --dry-run --skip a --skip b").expect(exitUsage, "join the patterns")
+	sh.run("migrate --dry-run --only a --only b").expect(exitUsage, "join the patterns")
 	sh.run("queues --node n1 --node n2").expect(exitUsage, "takes one value")
 	sh.run("permission delete root --vhost a --vhost /").expect(exitUsage, "takes one value")
 	sh.run(`queue declare q --arguments {"x-max-length":1} --arguments {"x-expires":1}`).expect(exitUsage, "takes one value")

@@ -28,8 +28,11 @@ var targetFlags = []string{"vhost", "only-vhost", "node", "search", "role", "con
 // may still be repeated, since scripts override them that way.
 func refuseRepeats(cmd *cobra.Command) {
 	cmd.Flags().VisitAll(func(f *pflag.Flag) {
-		if kind := f.Value.Type(); kind == "json" || kind == "string" && slices.Contains(targetFlags, f.Name) {
-			f.Value = &singleValue{Value: f.Value}
+		switch kind := f.Value.Type(); {
+		case kind == "json", kind == "string" && slices.Contains(targetFlags, f.Name):
+			f.Value = &singleValue{Value: f.Value, advice: "run the command once for each"}
+		case kind == "string" && (f.Name == "only" || f.Name == "skip"):
+			f.Value = &singleValue{Value: f.Value, advice: "join the patterns with |"}
 		}
 	})
 	for _, child := range cmd.Commands() {
@@ -51,12 +54,13 @@ func explainTypedOnly(cmd *cobra.Command) {
 
 type singleValue struct {
 	pflag.Value
-	given *string
+	given  *string
+	advice string
 }
 
 func (v *singleValue) Set(text string) error {
 	if v.given != nil && text != *v.given {
-		return fmt.Errorf("it is already %q, and takes one value: run the command once for each", *v.given)
+		return fmt.Errorf("it is already %q, and takes one value: %s", *v.given, v.advice)
 	}
 	v.given = &text
 	return v.Value.Set(text)

@@ -33,6 +33,7 @@ Then came [births on shelves](births.md), [shared links](trunks.md), [one pace f
 ## Next, worst first
 
 1. **MQTT's wills** can be sent after a DISCONNECT, or twice. [Four independent checks](mqtt.md) have each failed the listener, and the last only for that. It may not be released until one passes.
+   And [a leaver that returns](bugs/returned-leaver-is-drained-before-it-has-erased.md) is called drained before it has erased.
 2. **[The blackout of a million queues](bugs/new-metadata-leaders-stall-after-a-large-blackout.md)** failed 29% of the publishes for a minute. Its fixes have had no run on real machines. A listing of all queues has also unseated the leader twice.
 3. **[What stands in the way at full size](where-the-time-goes.md#after-the-metadatas-inbox):** the pace, the hung newcomer, the drain's last seconds, and the busiest queues' clients.
 4. **One machine got slower in places.** `100k-drain-rack` takes 4.4 s, where `3ab8743b` took 2.8, with no better p99. Its steady CPU rose from 16 cores to 19. `dense-drain-churn` went from 1.8 s to 3.4.
@@ -66,6 +67,7 @@ Then came [births on shelves](births.md), [shared links](trunks.md), [one pace f
 ## The last checks
 
 - An independent check of `3ab8743b` played seven drains of 48 nodes, and idle queues with the older features. It saw no loss, and found [one wrong answer](bugs/repaired-disk-stays-old.md).
+- Another played drains of 48 nodes, of dense nodes and of machines with cells at `8e0d1eac`, with 660,000 confirms. It saw no loss, and found that returning leaver. TTLs came up to 64 s late once, across two blackouts on starved cores, and a run aimed at that did not repeat it.
 - The whole promise check ran just before `5f8541a8`, with seed 30917. We ran it beside CI by mistake, at a load of up to 775. 223 promises held, and three of time broke: delays came up to 29 s late (P74),
   a consumer fell behind (P99), and a lossy node was not named in 20 s (P140). P99 had also broken under load at `377a6afb`.
 

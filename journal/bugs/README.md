@@ -4,6 +4,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [returned-leaver-is-drained-before-it-has-erased](returned-leaver-is-drained-before-it-has-erased.md) | A leaver that returns shows as drained before it has erased its messages |
 | [will-follows-a-disconnect](will-follows-a-disconnect.md) | An MQTT will is sent after a DISCONNECT, if the device's next node has just been cut off |
 | [next-node-repeats-a-will](next-node-repeats-a-will.md) | An MQTT will comes twice, if the device's next node has just been cut off |
 | [two-successors-send-a-will](two-successors-send-a-will.md) | Two healthy nodes each send an MQTT will, if its device tries one and then the other |

@@ -1,0 +1,36 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/test/known"
+)
+
+func TestALeaverThatReturnsIsNotLiveAndDrainedUntilItHasErased(t *testing.T) {
+	known.Bug(t, "returned-leaver-is-drained-before-it-has-erased", "still has the message")
+	const body = "a message that must not leave with the disk"
+	r := newRig(t, 1, 5)
+	q := r.declare(r.nodes[0], "q")
+	holders, _ := r.holders(q.Group)
+	leaver := holders[0]
+	via := except(r.nodes, leaver)[0]
+	r.client(via, q).publish(body)
+	r.RunFor(time.Second)
+	id := leaver.Mesh.Self()
+	record := func() meta.Node {
+		n, _ := via.Feed.Cluster().Node(id)
+		return n
+	}
+	r.crash(leaver)
+	r.drain(via, leaver)
+	r.await("the dead leaver is drained", func() bool { return record().State == meta.Drained && record().Down })
+
+	r.start(leaver)
+	leaver.loop.WorkDelay = func() time.Duration { return 200 * ms }
+	r.await("it is live and drained", func() bool { return record().State == meta.Drained && !record().Down })
+	if leaver.disk.Contains([]byte(body)) {
+		t.Error("the leaver shows as live and drained, and still has the message")
+	}
+}

@@ -165,4 +165,47 @@ It also saw the following, none of which has been traced or changed.
 
 ## What to try
 
-Each round of fixes to wills has left another bug, since each node decides by its own view whether a will's sender has failed. The metadata alone should decide that.
+Each round of fixes to wills has left another bug. The metadata records a will's sender, but does not decide it. A successor does, from its own view of the mesh, a timeout and a sender that it was told earlier, and `Seizes` makes the metadata obey.
+That a will has been disarmed is known only to its connection, until its publishes have ended. So both facts have several owners, and each fix has only made one view less often wrong.
+
+[This patch](mqtt-one-owner-of-wills.patch) gives both to the metadata. **It is not in the product, and no independent check has seen it.** It came after the code was frozen.
+
+1. **`Seizes` is gone.** A will changes its sender only in an entry at which the metadata has the present sender as down or restarted. That was already the rule for adopting a dead node's wills. So a node's standing as up is its lease on all its wills.
+2. **No will is handed to a node that the metadata has as down.** Otherwise one that has just come back would begin to send, and lose the will to the next claim.
+3. **Silence decides nothing.** A successor that gets no answer asks the metadata. If it is refused, it is told the present sender, and follows that. Its CONNACK waits until the will has been retained, and its publishes to that topic until it has been sent.
+4. **A DISCONNECT disarms at once,** by a command of its own, whatever publishes wait. The connection keeps its client ID until they have ended.
+
+A second copy then needs a sender that was marked as down between its claim and its report. A will after a DISCONNECT needs a node that was marked as down before its disarming was saved. Those are the exceptions of promise 7.
+
+### What was run
+
+The fourth check's scripts were run unchanged on real processes, by the patch's author, up to eight at once on three cores of a busy machine.
+
+| run | without the patch | with it |
+|---|---|---|
+| the three tests of the open bugs, with three seeds each | all fail | all pass |
+| the script for a will after a DISCONNECT, six faults | 31 wills, in one fault | none |
+| the script for a repeat by the next node, four faults | 18 repeats, in one fault | none |
+| the script for two successors, after a pause and after a cut | 80 of 80 twice | none of 80 |
+| the same with publishers blocked | 161 of 240 twice, in the check's runs | none of 80 |
+| the two runs under load that had each shown a will after a DISCONNECT | one violation each, in the check's runs | no violation, in 20 faults and 171,815 acknowledged publishes |
+
+The first two scripts met their bug in only one fault each without the patch, so their passes are weak evidence. The simulated tests are the stronger.
+The runs under load still counted 25 wills after a DISCONNECT at a failing node, and two repeats, which their checker allows.
+They were each run twice, since the first time they lacked a directory for their records and ended without a verdict. Two scripts for five nodes were likewise first started with three.
+
+The check's other scripts for wills that were run passed too: cuts between two nodes, orderly stops, adoption, queues without a majority, blocked publishers, and the third check's finds.
+So did the tests in `devices_test.go`, the storm `TestDevices` with `-seeds=1:40`, the packages `meta` and `feed`, and `TestMQTTOverRealSockets`.
+Two assertions fail with the patch as they do without: a CONNACK after 6.04 s against a limit of 5, and a full queue that never gets a will, which the page allows.
+The scripts with megabytes of blocked publishes, the race detector, the linters, the real clients, the upgrade and the benchmarks were not run with it.
+
+### What it costs, and what is left
+
+- A takeover from a node that has just failed is slower, since the successor no longer trusts its own view, and waits out its question. In the script for two successors, CONNACKs after a kill took 1 to 3 s, and had taken 0 to 1.
+  Ending the question when the metadata marks that node as down should win most of this back.
+- A DISCONNECT of a client with a will is one more command. It could be left out when the connection ends in the same turn. The effect on enrolling was not measured.
+- Rules 2 and 4 have no test of their own, and may not be needed for the three that there are. Write those first: a node that is killed a second after a DISCONNECT whose publish waits, and a claim by a node that is still marked as down.
+- A node that is up but out of one successor's reach is followed through the metadata, with an entry every 2 s or so for each waiting will.
+- The storm should get clean subscribers at failing nodes, and devices that give up on a CONNECT. It missed all three bugs.
+- The patch takes the marks off the three tests, and changes no document. Whoever applies it must close the three bugs, or `test/layout` fails, and rewrite [the section on wills](#client-ids-and-wills).
+  It changes commands of cluster version 6, so it needs a version of its own if that has been released by then. A fifth independent check must follow.

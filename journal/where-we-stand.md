@@ -32,7 +32,7 @@ Then came [births on shelves](births.md), [shared links](trunks.md), [one pace f
 
 ## Next, worst first
 
-1. **MQTT's wills** can be sent after a DISCONNECT, or twice. [Four independent checks](mqtt.md) have each failed the listener, and the last only for that. It may not be released until one passes.
+1. **MQTT's wills** can be sent after a DISCONNECT, or twice. [Four independent checks](mqtt.md) have each failed the listener, and the last only for that. It may not be released until one passes. [A patch](mqtt-one-owner-of-wills.patch) passes their tests, and awaits CI and a check.
    And [a leaver that returns](bugs/returned-leaver-is-drained-before-it-has-erased.md) is called drained before it has erased.
 2. **[The blackout of a million queues](bugs/new-metadata-leaders-stall-after-a-large-blackout.md)** failed 29% of the publishes for a minute. Its fixes have had no run on real machines. A listing of all queues has also unseated the leader twice.
 3. **[What stands in the way at full size](where-the-time-goes.md#after-the-metadatas-inbox):** the pace, the hung newcomer, the drain's last seconds, and the busiest queues' clients.
@@ -70,6 +70,7 @@ Then came [births on shelves](births.md), [shared links](trunks.md), [one pace f
 - Another played drains of 48 nodes, of dense nodes and of machines with cells at `8e0d1eac`, with 660,000 confirms. It saw no loss, and found that returning leaver. TTLs came up to 64 s late once, across two blackouts on starved cores, and a run aimed at that did not repeat it.
 - The whole promise check ran just before `5f8541a8`, with seed 30917. We ran it beside CI by mistake, at a load of up to 775. 223 promises held, and three of time broke: delays came up to 29 s late (P74),
   a consumer fell behind (P99), and a lossy node was not named in 20 s (P140). P99 had also broken under load at `377a6afb`.
+  Run alone on a calm machine, with the same build and seed, those five acts held. That points to the load, and does not prove it.
 
 ## In turn with v0.5.0
 
@@ -96,3 +97,4 @@ These are three runs each of `100k-drain-rack` on one 32-core machine, with `5c0
 | `89700a8e` | 1,412 | passed. That is near the 25 minutes that we allow ourselves |
 | `ca091d60` | 1,746 | failed, under a load of 100: three faults of the product (commands' overtime, a list's memory, [a stale copy's promotion](bugs/stale-copy-is-promoted.md)), and races in two tests |
 | `f577ab50` | 1,969 | failed, under load: three tests that their changes had outdated, and a build whose cache we had trimmed under it |
+| `b630048d` | 1,387 | passed |

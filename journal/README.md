@@ -203,7 +203,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [black-box-check](black-box-check.md) | the independent check of rejoining; overturns the clean bill of [checking](checking.md#the-black-box), whose scenes had shields; the rules that it checked have been replaced by [the present rules](../docs/internals/rejoin.md) |
 | [hostile-check](hostile-check.md) | the second attack on the limits; overturns their list being complete, and the bound on policies, in [limits](limits.md) |
 | [logins](logins.md) | wrong passwords are made cheap and not rationed; hints between nodes; the PROXY protocol; a listener that hides its key. Overturns the rationing of origins in [limits](limits.md) |
-| [logins-after-a-move](logins-after-a-move.md) | nodes vouch for passwords to each other; why a blackout costs a hash for each user unless a disk gives more away; the threat model. Overturns the hints in [logins](logins.md) |
+| [logins-after-a-move](logins-after-a-move.md) | why each node hashes each password itself, and what that costs after a drain or a blackout; vouchers, which we built and took back |
 | [half-a-million-users](half-a-million-users.md) | every machine keeps all users, once, in an immutable tree that deltas feed; why not only those that it needs |
 | [held-for-clients](held-for-clients.md) | streamed lists, consumers that do not read, and spare turns; mends three of the things that [hostile-check](hostile-check.md) left |
 | [large-messages](large-messages.md) | what 128 MiB costs, how large bodies are sent ahead, and the size of a transaction |

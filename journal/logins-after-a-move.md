@@ -1,5 +1,8 @@
 # Logins after a drain, and after a blackout
 
+**Today a node admits a password only by its own hash, as v0.6.0 did.** We built vouchers, which met the target for a drain, and [took them back](#why-we-took-vouchers-back).
+[The patch](logins-after-a-move-vouchers.patch) has their code. The sections up to that one describe them as they were.
+
 ## The problem
 
 A password is stored by bcrypt at cost 10, which takes 55 to 60 ms of a core. Each node ran it once for each user after each start.
@@ -104,3 +107,23 @@ The host withheld 7, 56 and 2 s of CPU in the runs of v0.5.0, and 335, 281 and 0
 
 The flag matters only to the last row. **Without it a blackout is no faster than before:** about 17 ms for each client, so over a minute for 4,000. That is extrapolated.
 The drained clients of v0.5.0 were quick here, since 40 a second is within what four cores hash. With all four nodes on two cores, 400 had been away for up to 24 s, and now for under 0.1 s.
+
+## Why we took vouchers back
+
+v0.6.0 promised that a false answer from another node "can neither let anybody in nor keep anybody out". Vouchers broke both halves, and we deleted the test that said so.
+Our argument was that whoever has the secret could speak Raft anyway. That is true, and it is no reason to withdraw a released promise for a target of speed.
+A change through Raft also stays in the users' records, where an export shows it. A forged voucher left nothing to find.
+
+So vouchers, their file and `--store-logins` are gone. No release had them. The hints of [logins](logins.md) are back, with v0.6.0's messages, so they also work beside a v0.6.0 node.
+With vouchers a mixed cluster had neither. `TestForgedAnswersAtAnyMomentNeitherAdmitNorRefuse` joins the restored test, and both fail if a node takes an answer for a verdict.
+
+### An untried idea: a voucher that nobody can forge
+
+Let *S* be the slow hash of a password. Store only its salt and SHA-256(*S*). A guess against a stolen disk still costs one slow hash.
+A node that has checked a password knows *S*. Its voucher is *S*, encrypted under a key that is derived from the password and the stored record.
+Another node decrypts that with the password that a client presents, and admits the client if the digest of the result is the stored one.
+
+To make a voucher that admits anybody, a forger needs *S*, and so the password. A false voucher decrypts to nothing, and the node then hashes as it does today. So both halves of the promise would hold.
+Whoever has a voucher can test guesses quickly, as with today's hints. A node would still hash for a wrong password, unless it has checked the right one itself: whoever once knew *S* can encrypt it under any password.
+
+It needs a new stored format, since a bcrypt string contains *S* itself. Stored bcrypt hashes could be converted without their passwords, but old backups and exports would still give *S* away. It does nothing for a blackout. We have not built it, and nobody has checked it.

@@ -26,7 +26,6 @@ Then came [births on shelves](births.md), [shared links](trunks.md), [one pace f
 | A job whose publish met its queue's end can be committed twice | A nack would make the same copy. |
 | A consumer that walks away from a starved node can [overtake its own messages](bugs/busy-node-vouches-for-a-client-that-left.md), if its socket shows no hang-up there | No node can tell a close that has not arrived. An unread AMQP close on an open socket, and over 16 holders on a node, are not looked at. |
 | A revocation does not wait for a few silent nodes, so a deleted user's open connection there works for up to 15 s, and for a moment after a heal | To wait would fail every revocation for 15 s after a node's death. |
-| Whoever has the cluster secret can forge a login | [A drained node's clients need that trust.](logins-after-a-move.md#threat-model) v0.6.0 did not have it. |
 | `migrate` can say "done" while RabbitMQ's plugin holds delayed messages, or [one hops among skipped queues](bugs/migrate-strands-a-skipped-queues-letters.md) | It cannot count them. |
 | A move from RabbitMQ 4 strips AMQP 1.0, and a limit that is set at RabbitMQ in mid-move drops for about a second | Both happen at RabbitMQ. |
 

@@ -16,3 +16,9 @@ It fails if a node that has the feed admits a revoked user at 31 looks in a row,
 and it took them all in the instant that it resumed, before it had read any frame. Now a node has one look outstanding at most. A running node is looked at as often as before, and the limit is the same. Seed 32 is among the default ones.
 
 Its check of vouchers now leaves out hidden nodes, which serve no clients and no longer copy any.
+
+## When vouchers were taken back
+
+The three tests in the table are again exactly those of v0.6.0. The tests of vouchers themselves went with [their code](../logins-after-a-move-vouchers.patch):
+`vouchers_test.go` in `amqp/auth`, `voucherfile_test.go` in `server/node`, and the part of the simulator's `TestUsers` that spread and counted vouchers.
+That part drew random numbers, so each seed of `TestUsers` now plays another storm. Its seeds and limits are the same.

@@ -4,13 +4,10 @@ import (
 	"fmt"
 	"io"
 	"reflect"
-	"slices"
 	"strings"
 	"time"
 
-	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/control/vouch"
 )
 
 // Users is a storm in which users are imported, changed and deleted. They are so large that a node which starts
@@ -45,7 +42,6 @@ func (c *cluster) changeUsers() {
 	var revoked []string
 	c.repeat(time.Second, func() { c.addAndRevoke(func(name string) { revoked = append(revoked, name) }) })
 	c.watchRevoked(&revoked)
-	c.spreadVouchers()
 	c.audits = append(c.audits, func() string {
 		want := c.metadata.Access().Listed()
 		for _, n := range c.where(c.serving) {
@@ -126,37 +122,4 @@ func (c *cluster) watchRevoked(revoked *[]string) {
 		}
 	}
 	look()
-}
-
-// spreadVouchers has the first cells make vouchers. After the heal, each must come to have as many as any voter of the metadata.
-func (c *cluster) spreadVouchers() {
-	held, made := map[*process]*auth.Vouchers{}, 0
-	firstCells := func() []*node {
-		nodes := c.where(func(n *node) bool { return c.serving(n) && n.isFirst() })
-		for _, n := range nodes {
-			if p := n.process; held[p] == nil {
-				held[p] = new(auth.Vouchers)
-				p.loop.Post(func() { vouch.Start(p.loop, p.Mesh, p.Feed, held[p]) })
-			}
-		}
-		return nodes
-	}
-	c.repeat(200*time.Millisecond, func() {
-		if nodes := firstCells(); len(nodes) > 0 {
-			made++
-			held[pick(c, nodes...).process].Learn(fmt.Appendf(nil, "%016d", made), true)
-		}
-	})
-	c.audits = append(c.audits, func() string {
-		nodes := firstCells()
-		for _, n := range nodes {
-			for _, voter := range nodes {
-				has, want := held[n.process].Count(), held[voter.process].Count()
-				if self, _ := n.Self(); has < want && !self.Hidden() && n.Feed.Connected() && slices.Contains(n.Feed.Cluster().Voters, voter.Mesh.Self()) {
-					return fmt.Sprintf("%s has %d vouchers, and %s has %d", n.name, has, voter.name, want)
-				}
-			}
-		}
-		return ""
-	})
 }

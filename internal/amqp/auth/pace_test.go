@@ -75,14 +75,16 @@ func TestAnImpatientClientGetsInAmongGuessesForItsOwnUser(t *testing.T) {
 }
 
 // Here the line for turns is empty, so the login's wait is all for hashes.
-func TestAVouchedLoginPassesTheGuessesThatWaitForAHash(t *testing.T) {
+func TestAHintedLoginPassesTheGuessesThatWaitForAHash(t *testing.T) {
 	withDesk(t, func(d *desk) {
+		other := NewVerifier()
+		other.NotePassword("victim", "pw", "pw")
 		guess := func(ctx context.Context, i, _ int) {
 			_ = d.Verify(ctx, "balancer", "victim", fmt.Sprint(i), is("pw"))
 			<-ctx.Done()
 		}
 		d.crowd(1000, guess, func() {
-			time.AfterFunc(refusalDelay+time.Millisecond, func() { d.Vouchers.Learn(vouchedElsewhere(testKey, "victim", "pw", "pw"), false) })
+			time.AfterFunc(refusalDelay+time.Millisecond, func() { d.Learn(other.Known(d.Wanted())) })
 			d.expect("balancer", "victim", "pw", nil, refusalDelay+2*hashTime+time.Millisecond)
 		})
 	})

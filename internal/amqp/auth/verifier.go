@@ -34,40 +34,29 @@ type Fingerprint [sha256.Size]byte
 // A Verifier checks passwords. It never shuts out an origin, since behind a load balancer the right
 // and the wrong ones come from one address. It makes attempts cheap, and paces the guesses (pace.go).
 //
-// It hashes a password once, and remembers the verdict. It needs no hash for one that another node
-// vouches for (vouchers.go). Once it has seen a user's right password, it needs none for any other.
-// What must be hashed gets half of the cores. The next attempt is from the origin with the
+// It hashes a password once, and remembers the verdict. Once it has seen a user's right
+// password, it needs no hash for any other. What must be hashed gets half of the cores. The next
+// attempt is one that another node has found right (share.go), or else from the origin with the
 // fewest failures, and there for the user with the fewest.
 type Verifier struct {
 	// Tokens is nil unless single sign-on is configured. Set it before the first login.
 	Tokens TokenChecker
-	// Vouchers are made and believed only once SetKeys has been called.
-	Vouchers Vouchers
 
 	matches func(stored, password string) bool
 
 	mu        sync.Mutex
-	keys      *keyring
-	right     map[Fingerprint]rightLogin // by account
-	wrong     map[Fingerprint]struct{}   // logins
-	freeSlots int                        // how many more hashes may be computed at once
-	hashing   map[Fingerprint]bool       // logins
-	waiting   []*attempt                 // oldest first
+	right     map[Fingerprint]Fingerprint // the right login, by account
+	wrong     map[Fingerprint]struct{}    // logins
+	hints     map[Fingerprint]Fingerprint // what other nodes have in right
+	freeSlots int                         // how many more hashes may be computed at once
+	hashing   map[Fingerprint]bool        // logins
+	waiting   []*attempt                  // oldest first
 	// suspicion counts the hashes that have failed or may yet, since the verifier was last idle.
 	// An origin's total is under an empty user.
 	suspicion map[source]int
 	failures  failureLog
 	refusing  map[string]int        // how many refusals wait, by origin
 	lines     map[Fingerprint]*line // by source
-}
-
-// keyring has the key under which vouchers are made, and then any other under which they count.
-type keyring [][]byte
-
-type rightLogin struct {
-	login Fingerprint
-	// isHearsay says that only a voucher has shown it.
-	isHearsay bool
 }
 
 type source struct{ origin, user string }
@@ -77,59 +66,14 @@ type attempt struct {
 	account, login Fingerprint // of the user and the stored hash; and of the password too
 	wake           chan struct{}
 	hasSlot        bool
-	// vouchers are those that would show the login right under keys.
-	vouchers []voucher
-	keys     *keyring
 }
 
 // NewVerifier returns a Verifier that remembers nothing yet.
 func NewVerifier() *Verifier {
-	v := &Verifier{
+	return &Verifier{
 		matches: matches, freeSlots: max(1, runtime.GOMAXPROCS(0)/2), suspicion: map[source]int{}, refusing: map[string]int{},
-		right: map[Fingerprint]rightLogin{}, wrong: map[Fingerprint]struct{}{}, hashing: map[Fingerprint]bool{},
-		keys: new(keyring), lines: map[Fingerprint]*line{},
-	}
-	v.Vouchers.onLearn = func() {
-		v.mu.Lock()
-		defer v.mu.Unlock()
-		v.wakeDecided()
-	}
-	return v
-}
-
-// SetKeys gives the key under which vouchers are made, and then any others under which they count too.
-// It forgets all that vouchers have shown, and vouches again for what it has hashed itself.
-// So a voucher that was forged with a leaked key ends with that key.
-func (v *Verifier) SetKeys(keys ...[]byte) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.keys = new(keyring(keys))
-	clear(v.wrong)
-	for account, r := range v.right {
-		if r.isHearsay {
-			delete(v.right, account)
-		} else {
-			v.vouch(r.login)
-		}
-	}
-}
-
-// NotePassword remembers a password from which the stored hash has just been made.
-func (v *Verifier) NotePassword(user, stored, password string) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.noteRight(fingerprint(user, stored), fingerprint(user, stored, password))
-}
-
-func (v *Verifier) noteRight(account, login Fingerprint) {
-	remember(v.right, account, rightLogin{login: login})
-	v.vouch(login)
-}
-
-func (v *Verifier) vouch(login Fingerprint) {
-	if keys := *v.keys; len(keys) > 0 {
-		made := voucherFor(keys[0], login)
-		v.Vouchers.add(made[:], true)
+		right: map[Fingerprint]Fingerprint{}, wrong: map[Fingerprint]struct{}{}, hashing: map[Fingerprint]bool{},
+		hints: map[Fingerprint]Fingerprint{}, lines: map[Fingerprint]*line{},
 	}
 }
 
@@ -228,28 +172,12 @@ func (v *Verifier) check(ctx context.Context, a *attempt, stored, password strin
 	}
 }
 
-// recall returns the verdict if that takes no hash. It notes a login that a voucher shows to be right.
 func (v *Verifier) recall(a *attempt) (right, known bool) {
-	r, isSeen := v.right[a.account]
-	if isSeen && (r.login == a.login || !r.isHearsay) {
-		return r.login == a.login, true
+	if login, known := v.right[a.account]; known {
+		return login == a.login, true
 	}
-	if v.isVouchedFor(a) {
-		remember(v.right, a.account, rightLogin{a.login, true})
-		return true, true
-	}
-	_, isWrong := v.wrong[a.login]
-	return false, isWrong || isSeen
-}
-
-func (v *Verifier) isVouchedFor(a *attempt) bool {
-	if a.keys != v.keys {
-		a.keys, a.vouchers = v.keys, nil
-		for _, key := range *v.keys {
-			a.vouchers = append(a.vouchers, voucherFor(key, a.login))
-		}
-	}
-	return slices.ContainsFunc(a.vouchers, v.Vouchers.has)
+	_, known = v.wrong[a.login]
+	return false, known
 }
 
 // awaitSlot unlocks mu while it waits. It reports false if ctx ends, or the verdict becomes known.
@@ -272,10 +200,13 @@ func (v *Verifier) hash(a *attempt, stored, password string) (right bool) {
 	right = v.matches(stored, password)
 	v.mu.Lock()
 	if right {
-		v.noteRight(a.account, a.login)
+		remember(v.right, a.account, a.login)
 		v.suspect(a, -1)
 	} else {
 		remember(v.wrong, a.login, struct{}{})
+	}
+	if v.isHinted(a) {
+		delete(v.hints, a.account)
 	}
 	delete(v.hashing, a.login)
 	v.freeSlots++
@@ -307,6 +238,10 @@ func (v *Verifier) schedule() {
 			if v.hashing[a.login] {
 				continue
 			}
+			if v.isHinted(a) {
+				next = i
+				break
+			}
 			if next < 0 || v.compare(a, v.waiting[next]) < 0 {
 				next = i
 			}
@@ -322,6 +257,8 @@ func (v *Verifier) schedule() {
 		close(a.wake)
 	}
 }
+
+func (v *Verifier) isHinted(a *attempt) bool { return v.hints[a.account] == a.login }
 
 func (v *Verifier) compare(a, b *attempt) int {
 	return cmp.Or(

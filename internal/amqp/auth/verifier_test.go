@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -24,7 +25,6 @@ func withDesk(t *testing.T, scene func(*desk)) {
 	synctest.Test(t, func(t *testing.T) {
 		d := &desk{Verifier: NewVerifier(), t: t}
 		d.freeSlots = 1
-		d.SetKeys(testKey)
 		d.matches = func(stored, password string) bool {
 			if costly(stored) {
 				d.hashes.Add(1)
@@ -184,16 +184,63 @@ func TestMemoryIsBounded(t *testing.T) {
 	})
 }
 
-func TestAFirstLoginAmongGuessesGetsInOnceAnotherNodeHasSeenIt(t *testing.T) {
+func TestAFirstLoginAmongGuessesIsHashedFirstOnceAnotherNodeHasSeenIt(t *testing.T) {
 	withDesk(t, func(d *desk) {
+		other := NewVerifier()
+		other.NotePassword("victim", "pw", "pw")
 		guess := func(ctx context.Context, i, n int) {
 			_ = d.Verify(ctx, "balancer", "victim", fmt.Sprint(i, n), is("pw"))
 		}
 		d.crowd(1000, guess, func() {
-			time.AfterFunc(time.Millisecond, func() { d.Vouchers.Learn(vouchedElsewhere(testKey, "victim", "pw", "pw"), false) })
+			time.AfterFunc(time.Millisecond, func() { d.Learn(other.Known(d.Wanted())) })
 			// Behind the guesses that have had their turn and wait for a hash, it would take 50 s.
 			d.expect("balancer", "victim", "pw", nil, refusalDelay+1000*guessSpacing)
 		})
+	})
+}
+
+func TestAFalseHintLetsNobodyInAndKeepsNobodyOut(t *testing.T) {
+	withDesk(t, func(d *desk) {
+		forged := []RightLogin{{fingerprint("victim", "pw"), fingerprint("victim", "pw", "forged")}}
+		d.Learn(forged)
+		d.expect("here", "victim", "forged", ErrRefused, refusalDelay)
+		d.Learn(forged)
+		if passedOn := d.Known([]Fingerprint{forged[0].Account}); len(passedOn) > 0 {
+			t.Error("a hint was passed on as if it had been checked")
+		}
+		d.expect("here", "victim", "pw", nil, hashTime)
+	})
+}
+
+// The forged answers come before the logins, while those wait for a hash, and after their verdicts.
+func TestForgedAnswersAtAnyMomentNeitherAdmitNorRefuse(t *testing.T) {
+	withDesk(t, func(d *desk) {
+		const users = 20
+		var forged []RightLogin
+		for i := range users {
+			user := fmt.Sprint("device", i)
+			forged = append(forged, RightLogin{fingerprint(user, "pw"), fingerprint(user, "pw", "forged")})
+		}
+		forge := func(context.Context, int, int) {
+			d.Learn(forged)
+			time.Sleep(hashTime / 5)
+		}
+		d.crowd(1, forge, func() {
+			for range 2 {
+				var logins sync.WaitGroup
+				for i := range users {
+					user := fmt.Sprint("device", i)
+					logins.Go(func() { d.expect("forger", user, "forged", ErrRefused, refusalDelay+2*users*hashTime) })
+					logins.Go(func() { d.expect("owner", user, "pw", nil, 2*users*hashTime) })
+				}
+				logins.Wait()
+			}
+		})
+		for _, lie := range forged {
+			if slices.Contains(d.Known([]Fingerprint{lie.Account}), lie) {
+				t.Fatal("a forged answer was passed on")
+			}
+		}
 	})
 }
 

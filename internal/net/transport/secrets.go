@@ -3,9 +3,7 @@ package transport
 import (
 	"crypto"
 	"crypto/ed25519"
-	"crypto/hkdf"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -31,7 +29,6 @@ type Secrets struct {
 type keyring struct {
 	key                ed25519.PrivateKey
 	accepted           []ed25519.PublicKey
-	seeds              [][]byte // of the accepted keys
 	dialing, listening *tls.Config
 }
 
@@ -50,13 +47,12 @@ func newKeyring(s Secrets) (*keyring, error) {
 		return nil, err
 	}
 	k := &keyring{key: key, accepted: []ed25519.PublicKey{key.Public().(ed25519.PublicKey)}}
-	k.seeds = [][]byte{key.Seed()}
 	if len(s.Other) > 0 {
 		other, err := deriveKey(s.Other)
 		if err != nil {
 			return nil, err
 		}
-		k.accepted, k.seeds = append(k.accepted, other.Public().(ed25519.PublicKey)), append(k.seeds, other.Seed())
+		k.accepted = append(k.accepted, other.Public().(ed25519.PublicKey))
 	}
 	_, meaningless, err := ed25519.GenerateKey(nil)
 	if err != nil {
@@ -126,18 +122,6 @@ func (t *Transport) SetSecrets(s Secrets) error {
 	}
 	t.setKeys(k)
 	return nil
-}
-
-// DeriveKeys returns a key for another purpose from each secret that is accepted, the node's own first.
-func (t *Transport) DeriveKeys(purpose string) (keys [][]byte) {
-	for _, seed := range t.keys.Load().seeds {
-		key, err := hkdf.Key(sha256.New, seed, nil, purpose, sha256.Size)
-		if err != nil {
-			panic(err) // It fails only for other lengths.
-		}
-		keys = append(keys, key)
-	}
-	return keys
 }
 
 func (t *Transport) setKeys(k *keyring) {

@@ -154,10 +154,6 @@ On SIGHUP it reads its certificates and its secret again.`,
 	// without a word; a 30 s timer with the same flaw lost 1,000 of 1,120. Turn it on only if no disk is ever restored from a snapshot or a
 	// backup. See journal/rejoining.md.
 	f.BoolVar(&cfg.TrustDisks, "trust-disks-never-roll-back", false, "after a power cut, do not wait for silent nodes; a disk that is restored from a snapshot can then lose confirmed messages")
-	// This spares each user a bcrypt after a blackout: 220 s of CPU for 4,000 users. It is off because whoever gets both a data disk and
-	// the cluster secret can then test guesses at the speed of HMAC. Turn it on if very many clients have a password each, and
-	// the secret is on no disk that could be lost with the data. See journal/logins-after-a-move.md.
-	f.BoolVar(&cfg.StoreLogins, "store-logins", false, "keep on disk which passwords were found right, so that none is hashed again after a power cut; whoever has that disk and the secret can then test guesses quickly")
 	f.IntVar(&cfg.Neighbours, "neighbours", 0, "about how many nodes each node shares queues with (0 lets Drover choose)")
 	f.IntVar(&cfg.Cells, "cells", 0, "how many event loops to run; of several, the first has only the metadata (0 lets Drover choose, by the cores)")
 	f.IntVar(&cfg.MovesMax, "moves-max", steward.DefaultMovesMax, "how many moves this node leads at once, at most")

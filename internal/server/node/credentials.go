@@ -118,7 +118,6 @@ func (n *node) reload() {
 		for _, cell := range n.cells() {
 			err = errors.Join(err, cell.peers.SetSecrets(secrets))
 		}
-		n.verifier.SetKeys(n.peers.DeriveKeys(voucherKeyPurpose)...)
 	}
 	err = errors.Join(err, n.loadCertificate(), n.loadClientCAs())
 	n.core.Health.Set(health.ReloadFailed, err != nil, "%v", err)

@@ -7,11 +7,11 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/logsink"
+	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/control/vouch"
+	"github.com/drover-mq/drover/internal/net/inquiry"
+	"github.com/drover-mq/drover/internal/net/peer"
 )
-
-const voucherKeyPurpose = "drover vouchers 1"
 
 const (
 	// A node looks for failed logins every auditPeriod. Once it has recorded some it waits for
@@ -20,13 +20,32 @@ const (
 	auditPause  = 3 * time.Second
 )
 
-// newVerifier returns one that shares its vouchers with the other nodes.
-func (n *node) newVerifier() *auth.Verifier {
-	verifier := auth.NewVerifier()
-	verifier.SetKeys(n.peers.DeriveKeys(voucherKeyPurpose)...)
-	n.loop.Post(func() { vouch.Start(n.loop, n.core.Mesh, n.core.Feed, &verifier.Vouchers) })
-	go n.storeVouchers(&verifier.Vouchers)
-	return verifier
+const (
+	// While logins pile up, a node asks up to askedMax others about them in every askPeriod.
+	askPeriod = 250 * time.Millisecond
+	askedMax  = 64
+)
+
+// shareLogins lets nodes ask each other which passwords they have found right. It must be called on the loop.
+func (n *node) shareLogins(verifier *auth.Verifier) {
+	mesh := n.core.Mesh
+	desk := inquiry.New(n.loop, mesh, peer.Logins, func(accounts []auth.Fingerprint, reply func([]auth.RightLogin)) {
+		reply(verifier.Known(accounts))
+	})
+	next := 0
+	loop.Every(n.loop, askPeriod, func() {
+		wanted := verifier.Wanted()
+		if len(wanted) == 0 {
+			return
+		}
+		nodes := n.core.Feed.Cluster().Nodes
+		for range min(len(nodes), askedMax) {
+			next = (next + 1) % len(nodes)
+			if other := nodes[next]; other.IsFirst() && !other.Hidden() && !other.Down && other.ID != mesh.Self() {
+				desk.Ask(other.ID, wanted, clientsPatience, func(known []auth.RightLogin, _ bool) { verifier.Learn(known) })
+			}
+		}
+	})
 }
 
 // auditLogins records failed logins in the log and the cluster's audit list, until the node stops.

@@ -8,3 +8,4 @@
 | `steward`: `TestShelvesStartAtTheirOwnPaceWhateverTheSchedulerAllows` | It is replaced by `TestShelvesPayTheirCostAndStartOneAtATime`. | Shelves have no pace of their own any more. |
 | `feed`, `controller`: the stand-ins for a node | They have the new method `AppendAboard`. | The interface has it. |
 | `controller`: two tests of the inbox | Their stand-in returns a number of seats, and the flood is sized by that. | A report is weighed by its seats. |
+| `core`: `TestAQueueBoardsOnceItsSilenceIsUnusualForIt` | One more message comes first, after which the queues must board. The rest is unchanged. | The wait for a queue's first message no longer counts as a pause between messages. |

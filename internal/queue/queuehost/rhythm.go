@@ -14,7 +14,8 @@ const (
 	rhythmMax = 3 * time.Minute
 )
 
-// A rhythm is the longest recent pause before one of a queue's messages. Pauses are by the queue's clock, so they include time on a shelf.
+// A rhythm is the longest recent pause between a queue's messages. Pauses are by the queue's clock, so they include time on a shelf.
+// The wait for its first message is none: it shows only how long its clients took to start.
 type rhythm struct{ pause time.Duration }
 
 // note takes the pause before a message. Older pauses fade with time and not with messages, so a burst does not hide the silence before it.

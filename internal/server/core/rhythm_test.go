@@ -26,6 +26,8 @@ func TestAQueueBoardsOnceItsSilenceIsUnusualForIt(t *testing.T) {
 		}
 	}
 	wantSeatsAfter(10*time.Second, queues, "they have had no message")
+	use()
+	wantSeatsAfter(10*time.Second, queues, "one message makes no rhythm")
 	for range 4 {
 		use()
 		wantSeatsAfter(50*time.Second, 0, "they are in regular use")

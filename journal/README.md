@@ -49,6 +49,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | earlier figures: [one machine](figures-one-machine.md), [backlogs](figures-backlogs.md), [many machines](figures-many-machines.md), [around the first release](figures-before-the-release.md) | what each earlier commit measured, with its failed runs |
 | [separate machines](separate-machines.md) | the headline, a lost zone and a power cut on real machines, after the release |
 | [twelve machines](twelve-machines.md) | the p99 at the target's load for a node on real machines, with a drain, a lost zone and a power cut |
+| [real machines, for v0.7.0](real-machines-for-v0.7.0.md) | the whole target, its blackout, the headline beside a raw copy, and a zone that is replaced |
 | [one pace for moves](one-pace-for-moves.md) | shelves and single queues share one rate, which follows the tail of the confirms; the tail of a drain; each missed row's roofline |
 | [where the time goes](where-the-time-goes.md) | the main job at full size: its limit, its phases and its tail |
 | [baseline](baseline.md) | the first whole version, and its figures |

@@ -1,6 +1,6 @@
 # MQTT
 
-**The listener may not be released until an independent check passes it.** [Four have failed it](#the-verdicts), and three bugs of wills are open.
+**The listener may not be released until an independent check passes it.** [Four have failed it](#the-verdicts). What the last one found has been [fixed since](#one-owner-for-wills).
 
 ## The problem
 
@@ -33,7 +33,7 @@ These options were weighed on paper. Only the last was built.
 
 The table has the holder of each client ID, with its will. A new connection's command ends the old one's claim, and returns the session's record and bindings, so a resumed session needs one round trip.
 The new node then asks the old one to finish that connection, and waits for 2 s. The old node first reads what its client has sent: a DISCONNECT that it had yet to see must still cancel the will.
-If it does not answer, the new node seizes the will. Claiming a will also retains it, in the same entry and only once, so the order against the successor's "online" is that of the metadata's log.
+If it does not answer, the new node asks the metadata, which hands the will over only if it has the old node as down. Claiming a will also retains it, in the same entry and only once, so the order against the successor's "online" is that of the metadata's log.
 
 A message between two nodes can be lost, so nothing rests on it. Each node asks the metadata once a second for a *roll call*: its connections that still hold their IDs (only if another node has ended one),
 the wills that it owes, and the nodes that are down. That one question covers a takeover that it missed, an answer that was lost, and the wills of a dead node, which any node adopts after 5 s.
@@ -140,16 +140,15 @@ The other rows of its table of differences come from RabbitMQ's manual as I reme
 
 ## What the fourth check found
 
-Promises 1 to 6 and 8 held, in four runs under load with faults and in its scripts. Promise 7 broke in three ways, which are all open:
+Promises 1 to 6 and 8 held, in four runs under load with faults and in its scripts. Promise 7 broke in three ways:
 
 - [A will follows a DISCONNECT](bugs/will-follows-a-disconnect.md), if the device's next node has just been cut off.
 - [That node repeats a will](bugs/next-node-repeats-a-will.md) that a healthy node is sending.
 - [Two successors each send a will.](bugs/two-successors-send-a-will.md)
 
-It also saw the following, none of which has been traced or changed.
+It also saw the following.
 
-- A deleted user's will is sent, since a will's permission is checked only when its client connects. The page said that, and now names this consequence.
-  Whether it should be so is undecided: a watcher needs the "offline", but whoever deletes a stolen device's user expects no more of its messages, and this one may be retained.
+- A deleted user's will was sent, since a will's permission was checked only when its client connected. [It is now checked again.](#a-wills-permission)
 - A will followed a DISCONNECT that was queued behind 3 to 10 MB of blocked publishes, in two scripts. In one the client closed with bytes unsent, so the node probably never had the DISCONNECT. The other has no capture, and earlier checks saw it too.
 - A restored session's messages come after 0.9 to 1.2 s, which failed a script that waits for 1 s.
 - One CONNACK of a takeover came after 6.01 s, where the page says about 2 to 6. Under load some took 15 s, counting connections to nodes that were failing.
@@ -163,40 +162,39 @@ It also saw the following, none of which has been traced or changed.
 | third | failed | a will after a DISCONNECT, a will twice, and a retained message that a repeat replaced |
 | fourth | failed | a will after a DISCONNECT, and two ways to a will twice |
 
-## What to try
+## One owner for wills
 
-Each round of fixes to wills has left another bug. The metadata records a will's sender, but does not decide it. A successor does, from its own view of the mesh, a timeout and a sender that it was told earlier, and `Seizes` makes the metadata obey.
-That a will has been disarmed is known only to its connection, until its publishes have ended. So both facts have several owners, and each fix has only made one view less often wrong.
-
-[This patch](mqtt-one-owner-of-wills.patch) gives both to the metadata. **It is not in the product, and no independent check has seen it.** It came after the code was frozen.
+Each round of fixes to wills had left another bug. The metadata recorded a will's sender, but did not decide it. A successor did, from its own view of the mesh, a timeout and a sender that it had been told earlier, and `Seizes` made the metadata obey.
+That a will had been disarmed was known only to its connection, until its publishes had ended. So both facts had several owners, and each fix had only made one view less often wrong. Both now belong to the metadata.
 
 1. **`Seizes` is gone.** A will changes its sender only in an entry at which the metadata has the present sender as down or restarted. That was already the rule for adopting a dead node's wills. So a node's standing as up is its lease on all its wills.
 2. **No will is handed to a node that the metadata has as down.** Otherwise one that has just come back would begin to send, and lose the will to the next claim.
 3. **Silence decides nothing.** A successor that gets no answer asks the metadata. If it is refused, it is told the present sender, and follows that. Its CONNACK waits until the will has been retained, and its publishes to that topic until it has been sent.
 4. **A DISCONNECT disarms at once,** by a command of its own, whatever publishes wait. The connection keeps its client ID until they have ended.
+5. **A will that has been claimed stays until it has been sent.** The first draft let the connection's own node drop it on its return. [The storm](#the-storm) found that the client's next publish then passed the copy that was on its way.
 
-A second copy then needs a sender that was marked as down between its claim and its report. A will after a DISCONNECT needs a node that was marked as down before its disarming was saved. Those are the exceptions of promise 7.
+A second copy then needs a sender that was marked as down between its claim and its report. A will after a DISCONNECT needs a node that was marked as down before its disarming was saved.
 
-### What was run
+### What was run with the first draft
 
-The fourth check's scripts were run unchanged on real processes, by the patch's author, up to eight at once on three cores of a busy machine.
+The draft had rules 1 to 4. The fourth check's scripts were run unchanged on real processes, by its author, up to eight at once on three cores of a busy machine.
 
-| run | without the patch | with it |
+| run | without the draft | with it |
 |---|---|---|
-| the three tests of the open bugs, with three seeds each | all fail | all pass |
+| the tests of the three bugs, with three seeds each | all fail | all pass |
 | the script for a will after a DISCONNECT, six faults | 31 wills, in one fault | none |
 | the script for a repeat by the next node, four faults | 18 repeats, in one fault | none |
 | the script for two successors, after a pause and after a cut | 80 of 80 twice | none of 80 |
 | the same with publishers blocked | 161 of 240 twice, in the check's runs | none of 80 |
 | the two runs under load that had each shown a will after a DISCONNECT | one violation each, in the check's runs | no violation, in 20 faults and 171,815 acknowledged publishes |
 
-The first two scripts met their bug in only one fault each without the patch, so their passes are weak evidence. The simulated tests are the stronger.
+The first two scripts met their bug in only one fault each without the draft, so their passes are weak evidence. The simulated tests are the stronger.
 The runs under load still counted 25 wills after a DISCONNECT at a failing node, and two repeats, which their checker allows.
 They were each run twice, since the first time they lacked a directory for their records and ended without a verdict. Two scripts for five nodes were likewise first started with three.
 
 The check's other scripts for wills that were run passed too: cuts between two nodes, orderly stops, adoption, queues without a majority, blocked publishers, and the third check's finds.
 So did the tests in `devices_test.go`, the storm `TestDevices` with `-seeds=1:40`, the packages `meta` and `feed`, and `TestMQTTOverRealSockets`.
-Two assertions fail with the patch as they do without: a CONNACK after 6.04 s against a limit of 5, and a full queue that never gets a will, which the page allows.
+Two assertions fail with the draft as they do without: a CONNACK after 6.04 s against a limit of 5, and a full queue that never gets a will, which the page allows.
 The scripts with megabytes of blocked publishes, the race detector, the linters, the real clients, the upgrade and the benchmarks were not run with it.
 
 ### What it costs, and what is left
@@ -204,8 +202,41 @@ The scripts with megabytes of blocked publishes, the race detector, the linters,
 - A takeover from a node that has just failed is slower, since the successor no longer trusts its own view, and waits out its question. In the script for two successors, CONNACKs after a kill took 1 to 3 s, and had taken 0 to 1.
   Ending the question when the metadata marks that node as down should win most of this back.
 - A DISCONNECT of a client with a will is one more command. It could be left out when the connection ends in the same turn. The effect on enrolling was not measured.
-- Rules 2 and 4 have no test of their own, and may not be needed for the three that there are. Write those first: a node that is killed a second after a DISCONNECT whose publish waits, and a claim by a node that is still marked as down.
 - A node that is up but out of one successor's reach is followed through the metadata, with an entry every 2 s or so for each waiting will.
-- The storm should get clean subscribers at failing nodes, and devices that give up on a CONNECT. It missed all three bugs.
-- The patch takes the marks off the three tests, and changes no document. Whoever applies it must close the three bugs, or `test/layout` fails, and rewrite [the section on wills](#client-ids-and-wills).
-  It changes commands of cluster version 6, so it needs a version of its own if that has been released by then. A fifth independent check must follow.
+
+## The stalled sender's copy
+
+One owner does not stop a sender that has stalled between its claim and its publish. It goes on when it wakes, and its copy follows both the second sender's and the client's "online". A dashboard then shows a connected device as offline.
+The manual had allowed that. I paused a node at each of 40 steps of 250 µs after its client's close, with three seeds, and noted what a subscriber got. A star is DUP.
+
+| the subscriber got | of 120, with a flag on the second claim | with de-duplication too |
+|---|---|---|
+| offline, or offline*, and then online | 81 | 120 |
+| offline, offline*, online | 19 | 0 |
+| offline*, online, offline | 20 | 0 |
+
+So the window was about 1.7 ms for each will. A node that sends 600 wills a second would have met it in every pause.
+
+| option | verdict |
+|---|---|
+| Flag the copy of a second claim | Built, for queues without de-duplication. Alone it flags the wrong copy, as the last row shows. A will with QoS 0 gets no flag, since a session drops those. |
+| Ask again if the answer to a claim was slow | Built. An answer can lie in a socket through a pause, or be repeated after a cut. It asks only once more, or a slow metadata would never let it send. |
+| A lease on the claim, checked before each send | It leaves the bytes that are already on their way. It also needs renewals while a will waits for a queue, and a way to withdraw a command from a session. |
+| A fence in each queue, raised by the second copy | It is sound, but needs new state in the queue, its snapshot and its seat, and a new format of entry. |
+| Sessions skip a will that they have seen | Only for as long as the subscriber's connection lasts. |
+| **An ID in each will, and de-duplication on sessions** | It is that fence, and the queue already has it. It took five lines. It also removes the harmless repeat, and works for QoS 0. |
+
+I had first written this off as a limit, because I looked only for a fence on publishes, and a queue fences only consumers.
+The window stays at the default of 10 minutes. A day would cover longer cuts, but a dashboard's queue would then keep up to a million IDs on each copy, and a node that has spent its memory for IDs holds publishes up.
+
+## A will's permission
+
+A watcher would like the "offline" of a device whose user is deleted, but whoever deletes a stolen device's user expects no more of its messages, and this one may be retained. RabbitMQ checks when it sends, and so does Drover now.
+The check is in the metadata, at the claim. That entry retains the will, and an adopting node knows nothing of a will before it, so a check at the sender would need another round trip and would still race with the deletion.
+The metadata does not know a token's scopes. A token's expiry is also the ordinary end of such a connection, and its watchers need the will then. So those are checked only at the CONNECT.
+
+## The storm
+
+`TestWillsInAStorm` in `server/core` has 16 devices connect, give up on a CONNECT, disconnect, drop and vanish, while one or two faults at a time hit five nodes: kills, pauses, cuts, cuts between two nodes in one or both directions, drains and blackouts.
+Half of the faults hit the node of a clean subscriber, so that wills and publishes wait. Three offline sessions record the wills. The oracle knows only what clients did and which nodes were harmed.
+It allows no missing will, no second copy, and none after a later "online". It allows one after a DISCONNECT only if the client's own node was harmed in that episode. A seed has about 750 wills, and `-willseeds` plays more seeds.

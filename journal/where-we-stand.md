@@ -31,7 +31,7 @@ Then came [births on shelves](births.md), [shared links](trunks.md), [one pace f
 
 ## Next, worst first
 
-1. **MQTT's wills** can be sent after a DISCONNECT, or twice. [Four independent checks](mqtt.md) have each failed the listener, and the last only for that. It may not be released until one passes. [A patch](mqtt-one-owner-of-wills.patch) passes their tests, and awaits CI and a check.
+1. **MQTT's wills** could be sent after a DISCONNECT, or twice. [Four independent checks](mqtt.md) have each failed the listener, and the last only for that. It may not be released until one passes. [The fix](mqtt.md#one-owner-for-wills) awaits a check.
    And [a leaver that returns](bugs/returned-leaver-is-drained-before-it-has-erased.md) is called drained before it has erased.
 2. **[The blackout of a million queues](bugs/new-metadata-leaders-stall-after-a-large-blackout.md)** failed 29% of the publishes for a minute. Its fixes have had no run on real machines. A listing of all queues has also unseated the leader twice.
 3. **[What stands in the way at full size](where-the-time-goes.md#after-the-metadatas-inbox):** the pace, the hung newcomer, the drain's last seconds, and the busiest queues' clients.

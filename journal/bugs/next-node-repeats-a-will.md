@@ -1,6 +1,6 @@
 # An MQTT will comes twice, if the device's next node has just been cut off
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -12,10 +12,10 @@ When B's links returned, B sent them too. That happened in 2 of 4 faults, to 18 
 
 By B's stale view A is not alive, so B seizes the will without asking (`succeedBy`). The metadata grants that, although it has A as the sender and as up.
 
-## What was tried
+## Fix
 
-[The entry on MQTT](../mqtt.md#what-to-try) has a design without seizures.
+Seizures are gone: [only the metadata gives a will another sender](../mqtt.md#one-owner-for-wills), and only while it has the present one as down.
 
 ## Test
 
-`core`: `TestAWillComesOnceAlthoughTheNextNodeWasCutOff`, which is expected to fail.
+`core`: `TestAWillComesOnceAlthoughTheNextNodeWasCutOff`.

@@ -1,6 +1,6 @@
 # Two healthy nodes each send an MQTT will, if its device tries one and then the other
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -15,10 +15,10 @@ With publishers blocked it happened to 161 of 240, and once the order was "offli
 Each successor keeps the sender that its own claim to the client ID was told, which is A. It waits for A in vain, and then sends a `ClaimWill` with `Seizes`.
 That does not say from whom it takes the will, so the later one takes it from the healthy node that has seized it already.
 
-## What was tried
+## Fix
 
-[The entry on MQTT](../mqtt.md#what-to-try) has a design without seizures.
+Seizures are gone: [only the metadata gives a will another sender](../mqtt.md#one-owner-for-wills), and only while it has the present one as down.
 
 ## Test
 
-`core`: `TestAWillComesOnceAlthoughItsDeviceTriesTwoNodes`, which is expected to fail.
+`core`: `TestAWillComesOnceAlthoughItsDeviceTriesTwoNodes`.

@@ -1,6 +1,6 @@
 # An MQTT will is sent after a DISCONNECT, if the device's next node has just been cut off
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -13,10 +13,10 @@ It happened to none of 80 without the publish, and to none of 80 that came back 
 A tells the metadata of a DISCONNECT only when the connection's publishes have ended (`advanceEnd`), so the will is still armed there.
 B has just come back, and by its own stale view A is not alive. So it seizes the will without asking (`succeedBy`), and the metadata grants every seizure.
 
-## What was tried
+## Fix
 
-The third check found the same without a cut, and the cure for that had A say that it is busy. It does not help if A is not asked. [The entry on MQTT](../mqtt.md#what-to-try) has a design without seizures.
+The third check found the same without a cut, and the cure for that had A say that it is busy. It does not help if A is not asked. Seizures are gone: [only the metadata gives a will another sender](../mqtt.md#one-owner-for-wills), and only while it has the present one as down.
 
 ## Test
 
-`core`: `TestADisconnectCountsAlthoughTheNextNodeWasCutOff`, which is expected to fail.
+`core`: `TestADisconnectCountsAlthoughTheNextNodeWasCutOff`.

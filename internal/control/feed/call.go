@@ -354,7 +354,7 @@ func onBehalfOf(cmd meta.Command) (vhost string) {
 		return c.Client.VHost
 	case meta.PutRetained:
 		return c.VHost
-	case meta.DetachDevice, meta.ClaimWill:
+	case meta.DetachDevice, meta.ClaimWill, meta.DisarmWill:
 		return "\x00devices"
 	case meta.RenewDeclarer:
 		return "\x00declarers"

@@ -2,8 +2,11 @@ package meta
 
 import (
 	"iter"
+	"regexp"
 	"slices"
+	"strings"
 
+	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/rows"
 )
 
@@ -33,6 +36,25 @@ type Permission struct {
 type TopicPermission struct {
 	User, VHost, Exchange string
 	Write, Read           string
+}
+
+// ClientIDVariable stands for MQTT's client ID in a TopicPermission.
+const ClientIDVariable = "{client_id}"
+
+// Patterns fills in the variables. The client ID is empty but over MQTT.
+func (p TopicPermission) Patterns(clientID string) Permission {
+	values := []string{"{username}", p.User, "{vhost}", p.VHost}
+	if clientID != "" {
+		values = append(values, ClientIDVariable, clientID)
+	}
+	for pair := range slices.Chunk(values, 2) {
+		if strings.Contains(p.Read, pair[0]) && auth.HasTopicWildcard(pair[1]) { // It would let a binding reach the keys of others.
+			p.Read = ""
+		}
+		pair[1] = regexp.QuoteMeta(pair[1])
+	}
+	variables := strings.NewReplacer(values...)
+	return Permission{User: p.User, VHost: p.VHost, Write: variables.Replace(p.Write), Read: variables.Replace(p.Read)}
 }
 
 // Access says who may do what. It is immutable. Every machine has all of it, so that

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/flat"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/version"
@@ -19,7 +20,8 @@ import (
 //	due       that has ended; one run of a node is its sender, at first the connection's own
 //	claimed   its sender has it, and it has been retained if it asked for that
 //
-// DetachDevice removes it in any of them. Package device drives this, and journal/mqtt.md has the alternatives.
+// Only the metadata changes a will's sender, and only while it has that sender as down. It hands no will to a run that is down.
+// Once it has been claimed, it stays until it has been sent, since its client's later publishes wait for that. Package device drives this, and journal/mqtt.md has the alternatives.
 
 // Run is one run of a node.
 type Run struct {
@@ -48,6 +50,13 @@ type Presence struct {
 	Client      Name
 	Will        amqp.Message `cbor:",omitempty"`
 	RetainsWill bool         `cbor:",omitempty"`
+	Author      Author       `cbor:",omitempty"`
+}
+
+// Author is the local user who has left a will. It is zero for the holder of a token, whose rights the metadata does not know.
+type Author struct {
+	Name   string `cbor:",omitempty"`
+	Serial uint64 `cbor:",omitempty"`
 }
 
 // AttachDevice gives a client ID to a connection, and so ends the one that had it. Its Result has the record of the queue
@@ -87,14 +96,33 @@ type Subscription struct {
 	QoS byte
 }
 
-// DetachDevice forgets a connection and its will, which has been sent or is not wanted.
-type DetachDevice struct{ Owner Owner }
+// DetachDevice forgets a connection and its will. If that has been claimed and not sent, it stays, and the answer has an OwedWill.
+type DetachDevice struct {
+	Owner       Owner
+	HasSentWill bool `cbor:",omitempty"`
+}
 
-// ClaimWill ends a connection, and answers with its will if Sender is to send that. Only with Seizes is it taken from another sender.
+// DisarmWill drops the will of a connection whose client has sent DISCONNECT. The connection keeps its client ID.
+type DisarmWill struct{ Owner Owner }
+
+// ClaimWill ends a connection, and answers with its will if Sender is to send that now.
+// Otherwise the answer has an OwedWill, unless no will is left. One that its author may no longer publish is dropped.
 type ClaimWill struct {
 	Owner  Owner
 	Sender Run
-	Seizes bool `cbor:",omitempty"`
+}
+
+// ClaimedWill is a will that has been handed to a sender.
+type ClaimedWill struct {
+	Presence
+	// MayRepeat says that another run has had it. IsRefused says that it has been dropped, and must not be sent.
+	MayRepeat, IsRefused bool
+}
+
+// OwedWill says which run has to send a will. IsUnretained says that it could still replace a retained message.
+type OwedWill struct {
+	Sender       Run
+	IsUnretained bool
 }
 
 // AdoptDevices ends some connections of a run that is still out of reach, and makes Sender the sender of some of its wills.
@@ -134,6 +162,14 @@ type dueWill struct {
 	Presence
 	Owner  Owner
 	Sender Run
+	// IsClaimed says that Sender has been handed it, and MayRepeat that an earlier sender had.
+	IsClaimed, MayRepeat bool
+}
+
+func (w *dueWill) passTo(sender Run) {
+	if w.Sender != sender {
+		w.Sender, w.IsClaimed, w.MayRepeat = sender, false, w.MayRepeat || w.IsClaimed
+	}
 }
 
 func newDeviceTable() deviceTable {
@@ -141,12 +177,14 @@ func newDeviceTable() deviceTable {
 }
 
 func (p *Presence) encode() []byte {
-	return append(wire.Bool(wire.Bytes(wire.Bytes(nil, p.Client.VHost), p.Client.Name), p.RetainsWill), p.Will...)
+	b := wire.Bool(wire.Bytes(wire.Bytes(nil, p.Client.VHost), p.Client.Name), p.RetainsWill)
+	return append(wire.Uint(wire.Bytes(b, p.Author.Name), p.Author.Serial), p.Will...)
 }
 
 func decodePresence(b []byte) (p Presence) {
 	r := wire.NewReader(b)
 	p.Client, p.RetainsWill = Name{string(r.Bytes()), string(r.Bytes())}, r.Bool()
+	p.Author = Author{string(r.Bytes()), r.Uint()}
 	if r.Len() > 0 {
 		p.Will = slices.Clone(r.Take(r.Len()))
 	}
@@ -154,7 +192,7 @@ func decodePresence(b []byte) (p Presence) {
 }
 
 func (p *Presence) weight() weight {
-	bytes := int64(len(p.Client.VHost) + len(p.Client.Name) + len(p.Will))
+	bytes := int64(len(p.Client.VHost) + len(p.Client.Name) + len(p.Author.Name) + len(p.Will))
 	return weight{recordBytes: presenceBytes + bytes, encodedBytes: encodedItemBytes + bytes}
 }
 
@@ -279,7 +317,7 @@ func endDevice(s *State, o Owner, sender Run, isUnaware bool) {
 	case p.Will == nil:
 		s.VHosts.weigh(s.VHosts.vhosts[p.Client.VHost], p.weight(), -1)
 	default:
-		s.devices.addDue(dueWill{p, o, sender})
+		s.devices.addDue(dueWill{Presence: p, Owner: o, Sender: sender})
 	}
 }
 
@@ -336,28 +374,76 @@ func (v *vhost) subscriptionsOf(queue string) (list []Subscription) {
 }
 
 func (c DetachDevice) apply(s *State) (Result, *Error) {
-	p, isFound := s.devices.release(c.Owner, false)
+	if w := s.devices.due[c.Owner]; (w.IsClaimed || w.MayRepeat) && !c.HasSentWill {
+		return Result{OwedWill: &OwedWill{Sender: w.Sender}}, nil
+	}
+	return Result{Changed: forgetDevice(s, c.Owner)}, nil
+}
+
+func forgetDevice(s *State, o Owner) (wasKnown bool) {
+	p, isFound := s.devices.release(o, false)
 	if !isFound {
-		p, isFound = s.devices.removeDue(c.Owner)
+		p, isFound = s.devices.removeDue(o)
 	}
 	if isFound {
 		s.VHosts.weigh(s.VHosts.vhosts[p.Client.VHost], p.weight(), -1)
 	}
-	return Result{Changed: isFound}, nil
+	return isFound
+}
+
+func (c DisarmWill) apply(s *State) (Result, *Error) {
+	t := &s.devices
+	if !t.holds(c.Owner) {
+		return DetachDevice{Owner: c.Owner}.apply(s)
+	}
+	item, _ := t.runs[c.Owner.Run()].presences.Get(c.Owner.Connection)
+	armed := decodePresence(item.Bytes)
+	disarmed, v := Presence{Client: armed.Client}, s.VHosts.vhosts[armed.Client.VHost]
+	s.VHosts.weigh(v, armed.weight(), -1)
+	s.VHosts.weigh(v, disarmed.weight(), +1)
+	t.hold(c.Owner, disarmed)
+	return Result{Changed: armed.Will != nil}, nil
 }
 
 func (c ClaimWill) apply(s *State) (Result, *Error) {
 	endDevice(s, c.Owner, c.Owner.Run(), c.Sender != c.Owner.Run())
 	w, isDue := s.devices.due[c.Owner]
-	if !isDue || w.Sender != c.Sender && !c.Seizes {
+	if !isDue {
 		return Result{}, nil
+	}
+	if isAnothers := w.Sender != c.Sender && orphanOf(s, w.Sender) == nil; isAnothers || orphanOf(s, c.Sender) != nil {
+		return Result{OwedWill: &OwedWill{Sender: w.Sender, IsUnretained: w.RetainsWill}}, nil
+	}
+	if !w.isAllowed(s.rights.current) {
+		return Result{Changed: forgetDevice(s, c.Owner), Will: &ClaimedWill{Presence: w.Presence, IsRefused: true}}, nil
 	}
 	if w.RetainsWill { // Only once, lest it replace what its client has retained since. Its room was counted with the will.
 		retain(s, s.VHosts.vhosts[w.Client.VHost], w.Will)
 	}
-	w.Sender, w.RetainsWill = c.Sender, false
+	w.passTo(c.Sender)
+	claimed := &ClaimedWill{Presence: w.Presence, MayRepeat: w.MayRepeat}
+	w.IsClaimed, w.RetainsWill = true, false
 	s.devices.due[c.Owner] = w
-	return Result{Changed: true, Will: &w.Presence}, nil
+	return Result{Changed: true, Will: claimed}, nil
+}
+
+// isAllowed reports whether the will's author still exists, and may publish it.
+func (p *Presence) isAllowed(a *Access) bool {
+	if p.Author.Name == "" {
+		return true
+	}
+	allows := func(writePattern, name string) bool {
+		compiled, err := auth.Compile("", writePattern, "")
+		return err == nil && compiled.Allows(auth.Write, name)
+	}
+	for topics := range a.TopicPermissions(p.Author.Name, p.Client.VHost, mqtt.Exchange) {
+		if !allows(topics.Patterns(p.Client.Name).Write, string(p.Will.RoutingKey())) {
+			return false
+		}
+	}
+	_, exists := a.Current(User{Name: p.Author.Name, Serial: p.Author.Serial})
+	permission, _ := a.Permission(p.Author.Name, p.Client.VHost)
+	return exists && allows(permission.Write, mqtt.Exchange)
 }
 
 func (c AdoptDevices) apply(s *State) (Result, *Error) {
@@ -377,7 +463,7 @@ func (c AdoptDevices) apply(s *State) (Result, *Error) {
 	for _, o := range owners[:min(len(owners), adoptedMax)] {
 		endDevice(s, o, c.Sender, true)
 		if w, isDue := t.due[o]; isDue {
-			w.Sender = c.Sender
+			w.passTo(c.Sender)
 			t.due[o] = w
 		}
 	}

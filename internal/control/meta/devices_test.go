@@ -33,8 +33,9 @@ func TestACopyFromASnapshotTreatsDevicesAlike(t *testing.T) {
 		attach := AttachDevice{Owner: run.owner(step + 1), Presence: Presence{Client: Name{"v", fmt.Sprint(random.IntN(8))}}}
 		withWill := attach
 		withWill.Will, withWill.RetainsWill = m, random.IntN(2) == 0
+		withWill.Author.Name = []string{"", "", "nobody"}[random.IntN(3)]
 		cmds := []Command{
-			attach, withWill, withWill, DetachDevice{some}, ClaimWill{some, run, random.IntN(2) == 0},
+			attach, withWill, withWill, DetachDevice{some, step%2 == 0}, ClaimWill{some, run}, DisarmWill{some},
 			AdoptDevices{some.Run(), run}, PutRetained{VHost: "v", Messages: []amqp.Message{m}},
 		}
 		cmd, other := cmds[random.IntN(len(cmds))], must(Restore(s.Snapshot()))
@@ -76,4 +77,38 @@ func TestAVHostsRetainedMessagesAreBounded(t *testing.T) {
 	if count < 1000 || count > 1024 || put("0", retainedPayloadBytesMax) != nil || put("1", 0) != nil || put("new", 1) != nil {
 		t.Errorf("after %d messages there is no room to replace one, or none after clearing one", count)
 	}
+}
+
+func TestOnlyTheMetadataGivesAWillAnotherSender(t *testing.T) {
+	s := stateForDevices(version.Sixth)
+	home, other := Run{Node: 1}, Run{Node: 2}
+	s.Nodes.putNode(Node{ID: other.Node, Name: "b"})
+	o := home.owner(1)
+	s.run(AttachDevice{Owner: o, Presence: Presence{Client: Name{"/", "a"}, Will: deviceMessage("t", 1), RetainsWill: true}})
+	expect := func(cmd Command, want string) {
+		t.Helper()
+		got := "nothing"
+		if r := s.run(cmd).Result; r.Will != nil {
+			got = fmt.Sprintf("the will, may repeat: %t", r.Will.MayRepeat)
+		} else if r.OwedWill != nil {
+			got = fmt.Sprintf("owed by %d, unretained: %t", r.OwedWill.Sender.Node, r.OwedWill.IsUnretained)
+		}
+		if got != want {
+			t.Fatalf("%T%+[1]v is answered with %q, want %q", cmd, got, want)
+		}
+	}
+	expect(ClaimWill{o, other}, "owed by 1, unretained: true")
+	s.run(SetHealth{Node: home.Node, Down: true})
+	expect(ClaimWill{o, home}, "owed by 1, unretained: true")
+	s.run(SetHealth{Node: home.Node})
+	expect(ClaimWill{o, home}, "the will, may repeat: false")
+	expect(ClaimWill{o, other}, "owed by 1, unretained: false")
+	s.run(SetHealth{Node: home.Node, Down: true})
+	expect(ClaimWill{o, other}, "the will, may repeat: true")
+	s.run(SetHealth{Node: home.Node})
+	expect(ClaimWill{o, home}, "owed by 2, unretained: false")
+	expect(DisarmWill{o}, "owed by 2, unretained: false")
+	expect(DetachDevice{Owner: o}, "owed by 2, unretained: false")
+	expect(DetachDevice{Owner: o, HasSentWill: true}, "nothing")
+	expect(ClaimWill{o, other}, "nothing")
 }

@@ -13,7 +13,7 @@ import (
 func TestEveryCommandIsFencedOrNamesItsObjectByID(t *testing.T) {
 	idField := map[string]string{
 		"DeleteQueue": "Group", "ExpectSeal": "Group", "SaveFences": "Group", "Abandon": "Group", "RenewDeclarer": "Group", "ReserveEra": "Reserved", "CommitImport": "Ticket", "Register": "Node", "NoteRival": "Era", "NoteFills": "Number",
-		"DetachDevice": "Owner", "ClaimWill": "Owner", "AdoptDevices": "Of",
+		"DetachDevice": "Owner", "ClaimWill": "Owner", "DisarmWill": "Owner", "AdoptDevices": "Of",
 	}
 	onlyAdd := strings.Fields("Readmit Note NoteLogins Finalize Forestall")
 	withoutClient := strings.Fields("Join SetHealth Place Settle FinishDrain Rewind BeginEra Presume Overtake ApplyPolicies Raise Retain FreeNames SetStopLease AdvanceHold GroupQueues UngroupQueues SetUnattended NoteDrain")

@@ -23,6 +23,14 @@ func (c *Conn) SetClientID(id string) {
 	c.takeUpUser()
 }
 
+// Author names the user whose rights decide whether the connection's will is sent.
+func (c *Conn) Author() meta.Author {
+	if c.bearer.token != nil {
+		return meta.Author{}
+	}
+	return meta.Author{Name: c.user, Serial: c.userSerial}
+}
+
 // MayPublish refuses a message for a topic exchange that the user's permissions do not cover.
 func (c *Conn) MayPublish(m amqp.Message) *amqp.Error {
 	exchange := string(m.Exchange())
@@ -53,7 +61,7 @@ func (ch *Channel) PublishFromDevice(m amqp.Message, isRetained bool, tag uint64
 	ch.publishInTurn(m, publisher.Request{Tag: tag, IsRetained: isRetained})
 }
 
-// PublishWill is the same for PublishUnconfirmed.
-func (ch *Channel) PublishWill(m amqp.Message, isRetained bool) {
-	ch.publishInTurn(m, publisher.Request{Unconfirmed: true, IsRetained: isRetained})
+// PublishWill is PublishUnconfirmed for a will. One that may repeat is delivered with the redelivered flag.
+func (ch *Channel) PublishWill(m amqp.Message, isRetained, mayRepeat bool) {
+	ch.publishInTurn(m, publisher.Request{Unconfirmed: true, IsRetained: isRetained, MayRepeat: mayRepeat})
 }

@@ -1,7 +1,6 @@
 package broker
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
@@ -32,8 +31,6 @@ func (b *Broker) topicPermissions(user, vhost string) map[string]*auth.Permissio
 	return b.topicPermissionsOf(user, vhost, "")
 }
 
-const clientIDVariable = "{client_id}"
-
 // topicPermissionsOf is that for a client of MQTT. It has its own if they name its client ID.
 func (b *Broker) topicPermissionsOf(user, vhost, clientID string) map[string]*auth.Permission {
 	name := meta.Name{VHost: vhost, Name: user}
@@ -42,35 +39,16 @@ func (b *Broker) topicPermissionsOf(user, vhost, clientID string) map[string]*au
 		return topics
 	}
 	permissions := slices.Collect(b.access.TopicPermissions(user, vhost))
-	isOwn := clientID != "" && slices.ContainsFunc(permissions, func(p meta.TopicPermission) bool { return strings.Contains(p.Read+p.Write, clientIDVariable) })
+	isOwn := clientID != "" && slices.ContainsFunc(permissions, func(p meta.TopicPermission) bool { return strings.Contains(p.Read+p.Write, meta.ClientIDVariable) })
 	if len(permissions) == 0 || known && !isOwn {
 		return topics
 	}
-	values := []string{"{username}", user, "{vhost}", vhost}
-	if isOwn {
-		values = append(values, clientIDVariable, clientID)
+	topics = make(map[string]*auth.Permission)
+	for _, p := range permissions {
+		topics[p.Exchange] = b.compile(p.Patterns(clientID))
 	}
-	topics = b.compileTopics(permissions, values)
 	if !isOwn {
 		b.topics[name] = topics
-	}
-	return topics
-}
-
-// compileTopics takes variables, each followed by its value. A value with a wildcard would let a binding reach the keys of others.
-func (b *Broker) compileTopics(permissions []meta.TopicPermission, values []string) map[string]*auth.Permission {
-	topics, quoted := make(map[string]*auth.Permission), slices.Clone(values)
-	for i := 1; i < len(values); i += 2 {
-		quoted[i] = regexp.QuoteMeta(values[i])
-	}
-	variables := strings.NewReplacer(quoted...)
-	for _, p := range permissions {
-		for pair := range slices.Chunk(values, 2) {
-			if strings.Contains(p.Read, pair[0]) && auth.HasTopicWildcard(pair[1]) {
-				p.Read = ""
-			}
-		}
-		topics[p.Exchange] = b.compile(meta.Permission{User: p.User, VHost: p.VHost, Write: variables.Replace(p.Write), Read: variables.Replace(p.Read)})
 	}
 	return topics
 }

@@ -83,7 +83,7 @@ type Conn struct {
 	// hasEnded says that End has been called, and isClosed that the broker's connection has closed too.
 	hasEnded, isEvicted, isClosed bool
 	isOusted                      bool
-	successors                    []func(isSent bool)
+	successors                    []func(fate)
 	timer                         *loop.Timer // bounds its lingering or its closing
 
 	// unsentWills has the routing keys of its predecessors' wills that some queue has yet to save. Its publishes must not overtake those.
@@ -147,6 +147,9 @@ func (c *Conn) Receive(p *mqtt.Packet, costBytes int64) {
 	switch {
 	case c.hasDisconnected:
 	case p.Type == mqtt.Disconnect:
+		if c.sendsWill { // Its publishes may wait for long. If this fails, the end of the connection drops the will.
+			c.hub.metadata.DoIf(meta.DisarmWill{Owner: c.owner}, nil, func(meta.Result, error) {})
+		}
 		c.sendsWill, c.hasDisconnected = false, true
 		c.HangUp()
 	case !c.isServing():
@@ -269,11 +272,11 @@ func (c *Conn) advanceEnd() {
 	delete(c.hub.conns, c.owner.Connection)
 	e := c.hub.errandFor(c.owner).await(c.successors...)
 	if c.sendsWill {
-		e.claim(false)
+		e.claim()
 	} else if c.hub.checkVersion() == nil {
 		e.forget()
 	} else {
-		e.end()
+		e.end(fate{IsSent: true})
 	}
 }
 
@@ -299,7 +302,7 @@ func (c *Conn) closeBroker() {
 var errOusted = amqp.Errorf(amqp.ConnectionForced, "another connection has its client ID, or its node was given up for dead")
 
 // oust ends a connection that no longer holds its client ID. It first reads what its client has sent, which may end with a DISCONNECT.
-func (c *Conn) oust(done func(isSent bool)) {
+func (c *Conn) oust(done func(fate)) {
 	if done != nil {
 		c.successors = append(c.successors, done)
 	}

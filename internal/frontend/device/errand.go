@@ -6,12 +6,16 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/mqtt"
+	"github.com/drover-mq/drover/internal/queue"
 )
 
 const (
 	retryPause = time.Second
 	// willPatience is how long a successor waits for a will whose subscribers' queues do not answer.
 	willPatience = time.Second
+	// claimFreshFor is less than it takes to mark a node as down. A slower answer to a claim may be out of date.
+	claimFreshFor = 250 * time.Millisecond
 )
 
 // An errand has the metadata forget a connection that has ended, and first sends its will if that is due.
@@ -20,32 +24,39 @@ type errand struct {
 	broker.BaseSink
 	hub   *Hub
 	owner meta.Owner
-	// hasBegun says that a command or the will is on its way. seizes says that the will is to be taken from any other sender.
-	hasBegun, seizes bool
+	// hasBegun says that a command or the will is on its way.
+	hasBegun bool
 	// isOverdue says that nobody waits for it any longer.
 	isOverdue bool
-	isSent    bool
-	waiting   []func(isSent bool)
+	fate      fate
+	waiting   []func(fate)
 
-	will    *meta.Presence
-	sender  *broker.Conn
-	hasLost bool // the last attempt, to an outage
+	will   *meta.ClaimedWill
+	sender *broker.Conn
+	// hasLost says that an outage has ended the last attempt to send the will, and hasTried that there has been one.
+	hasLost, hasTried bool
+}
+
+// withID lets a queue with de-duplication store only the first copy of a will that reaches it. Nothing else can stop the copy
+// that a stalled sender had begun to publish, which would follow both another sender's and the client's next state.
+func (h *Hub) withID(will amqp.Message) amqp.Message {
+	return will.WithHeader(will.Header().WithField(queue.DedupHeader, h.randomText()+h.randomText()+h.randomText()))
 }
 
 func (h *Hub) errandFor(o meta.Owner) *errand {
 	if h.errands[o] == nil {
-		h.errands[o] = &errand{hub: h, owner: o}
+		h.errands[o] = &errand{hub: h, owner: o, fate: fate{OwedWill: meta.OwedWill{Sender: h.self}}}
 	}
 	return h.errands[o]
 }
 
-// await has done, which may be nil, called once the will can no longer replace a retained message, and has been sent or has had its time.
-func (e *errand) await(done ...func(isSent bool)) *errand {
+// await has done, which may be nil, called once the will has been sent, has had its time, or has turned out not to be this node's to send.
+func (e *errand) await(done ...func(fate)) *errand {
 	for _, f := range done {
 		switch {
 		case f == nil:
 		case e.isOverdue:
-			e.hub.loop.Defer(func() { f(e.isSent) })
+			e.hub.loop.Defer(func() { f(e.fate) })
 		default:
 			e.waiting = append(e.waiting, f)
 		}
@@ -57,14 +68,23 @@ func (e *errand) release() {
 	waiting := e.waiting
 	e.waiting, e.isOverdue = nil, true
 	for _, done := range waiting {
-		done(e.isSent)
+		done(e.fate)
 	}
 }
 
-func (e *errand) end() {
+func (e *errand) end(f fate) {
 	delete(e.hub.errands, e.owner)
-	e.isSent = true
+	e.fate = f
 	e.release()
+}
+
+// endWith takes an answer of the metadata that leaves this node nothing to send.
+func (e *errand) endWith(r meta.Result) {
+	if r.OwedWill != nil {
+		e.end(fate{OwedWill: *r.OwedWill})
+	} else {
+		e.end(fate{IsSent: true})
+	}
 }
 
 // insist applies a command that may be repeated.
@@ -78,39 +98,46 @@ func (e *errand) insist(cmd meta.Command, done func(meta.Result)) {
 	})
 }
 
-// forget drops the will, if there is one.
+// forget drops the will, unless another node has begun to send it.
 func (e *errand) forget() {
 	e.hasBegun = true
-	e.insist(meta.DetachDevice{Owner: e.owner}, func(meta.Result) { e.end() })
+	e.insist(meta.DetachDevice{Owner: e.owner, HasSentWill: e.fate.IsSent}, e.endWith)
 }
 
-// claim sends the will, if there is one and this node is to.
-func (e *errand) claim(seizes bool) {
-	if e.seizes = e.seizes || seizes; e.hasBegun {
+// claim sends the will, if there is one and this node is to. One that it is refused only because it is down comes again in a roll call.
+func (e *errand) claim() {
+	if e.hasBegun {
 		return
 	}
 	e.hasBegun = true
-	cmd := meta.ClaimWill{Owner: e.owner, Sender: e.hub.self, Seizes: e.seizes}
-	e.insist(cmd, func(r meta.Result) {
+	e.askForWill(true)
+}
+
+// askForWill with mayAskAgain does not trust a slow answer. This node may have stalled meanwhile, and another may have sent the will.
+func (e *errand) askForWill(mayAskAgain bool) {
+	askedAt := e.hub.loop.Now()
+	e.insist(meta.ClaimWill{Owner: e.owner, Sender: e.hub.self}, func(r meta.Result) {
 		switch {
-		case r.Will != nil:
-			e.will = r.Will
-			e.hub.loop.After(willPatience, e.release)
-			e.send()
-		case e.seizes && !cmd.Seizes:
-			e.hasBegun = false
-			e.claim(true)
+		case r.Will == nil:
+			e.endWith(r)
+		case r.Will.IsRefused:
+			e.hub.log.Info("dropped an MQTT will that its user may no longer publish", "vhost", r.Will.Client.VHost, "client_id", r.Will.Client.Name, "user", r.Will.Author.Name)
+			e.endWith(r)
+		case mayAskAgain && e.hub.loop.Now()-askedAt > claimFreshFor:
+			e.askForWill(false)
 		default:
-			e.end()
+			e.hub.loop.After(willPatience, e.release)
+			e.send(r.Will)
 		}
 	})
 }
 
-// send needs no permission. That was checked when the will's client connected.
+// send needs no permission, since the claim has checked that. A repeat with QoS 0 is not flagged, or no client of MQTT would get it.
 // The publish waits for a queue through an outage of any length. Another attempt would repeat it for all other queues.
-func (e *errand) send() {
-	e.sender, e.hasLost = e.hub.broker.ConnectTrusted(e.will.Client.VHost), false
-	e.sender.OpenSession(e).PublishWill(e.will.Will, e.will.RetainsWill)
+func (e *errand) send(will *meta.ClaimedWill) {
+	isFlagged := (will.MayRepeat || e.hasTried) && mqtt.QoSOf(will.Will) == 1
+	e.will, e.sender, e.hasLost, e.hasTried = will, e.hub.broker.ConnectTrusted(will.Client.VHost), false, true
+	e.sender.OpenSession(e).PublishWill(will.Will, will.RetainsWill, isFlagged)
 }
 
 // GaveUp implements broker.Sink.
@@ -126,11 +153,11 @@ func (e *errand) Published(_ uint64, _ int, isSaved bool) {
 	e.hub.loop.Defer(func() {
 		e.sender.Close(nil)
 		if !isSaved && e.hasLost {
-			e.hub.loop.After(retryPause, e.send)
+			e.hub.loop.After(retryPause, func() { e.askForWill(true) })
 			return
 		}
 		e.hub.stats.Wills++
-		e.isSent = true
+		e.fate.IsSent = true
 		e.release()
 		e.forget()
 	})

@@ -53,7 +53,6 @@ type Hub struct {
 	loop     loop.Loop
 	broker   *broker.Broker
 	metadata Metadata
-	mesh     *peer.Mesh
 	self     meta.Run
 	log      *slog.Logger
 	// desk asks a node to finish a connection.
@@ -70,9 +69,17 @@ type Hub struct {
 	stats     Stats
 }
 
-// progress says whether a connection has ended, and whether its will has been sent too, if it has one.
-// IsBusy asks for the question again.
-type progress struct{ HasEnded, IsSent, IsBusy bool }
+// fate is what has become of the will of a connection that has ended. OwedWill counts only unless IsSent, which also holds if there was none.
+type fate struct {
+	IsSent bool
+	meta.OwedWill
+}
+
+// progress has the fate of a connection if that has ended. IsBusy asks for the question again.
+type progress struct {
+	HasEnded, IsBusy bool
+	Fate             fate
+}
 
 // Stats are a hub's gauges and counters.
 type Stats struct {
@@ -84,7 +91,7 @@ type Stats struct {
 
 // NewHub returns a hub that does nothing until Start.
 func NewHub(l loop.Loop, b *broker.Broker, metadata Metadata, mesh *peer.Mesh, self meta.Run, log *slog.Logger) *Hub {
-	h := &Hub{loop: l, broker: b, metadata: metadata, mesh: mesh, self: self, log: log, conns: map[uint64]*Conn{}, errands: map[meta.Owner]*errand{}}
+	h := &Hub{loop: l, broker: b, metadata: metadata, self: self, log: log, conns: map[uint64]*Conn{}, errands: map[meta.Owner]*errand{}}
 	h.downSince = map[meta.Run]time.Duration{}
 	h.desk = inquiry.New(l, mesh, peer.Devices, func(p meta.Predecessor, reply func(progress)) {
 		if p.Sender != self {
@@ -92,10 +99,10 @@ func NewHub(l loop.Loop, b *broker.Broker, metadata Metadata, mesh *peer.Mesh, s
 			return
 		}
 		busy := l.After(busyAfter, func() { reply(progress{IsBusy: true}) })
-		h.finish(p.Owner, func(isSent bool) {
+		h.finish(p.Owner, func(f fate) {
 			if busy.Pending() {
 				busy.Stop()
-				reply(progress{HasEnded: true, IsSent: isSent})
+				reply(progress{HasEnded: true, Fate: f})
 			}
 		})
 	})
@@ -124,42 +131,42 @@ func (h *Hub) checkVersion() *meta.Error {
 }
 
 // finish ends a connection whose client ID is no longer its own, and sends its will. done may be nil.
-func (h *Hub) finish(o meta.Owner, done func(isSent bool)) {
+func (h *Hub) finish(o meta.Owner, done func(fate)) {
 	if c := h.conns[o.Connection]; c != nil && c.owner == o {
 		c.oust(done)
 	} else {
-		h.errandFor(o).await(done).claim(false)
+		h.errandFor(o).await(done).claim()
 	}
 }
 
-// succeed waits until an earlier connection has ended and its will has been retained, so that neither can undo what
-// the new one does. If its node does not answer, that learns of the end from a roll call.
-func (h *Hub) succeed(p meta.Predecessor, done func(isSent bool)) {
+// succeed waits until an earlier connection has ended, or its node has not answered, which then learns of the end from a roll call.
+// Silence decides nothing about a will. It only makes this node ask the metadata.
+func (h *Hub) succeed(p meta.Predecessor, done func(fate)) {
 	h.succeedBy(h.loop.Now()+busyMax, p, done)
 }
 
-func (h *Hub) succeedBy(deadline time.Duration, p meta.Predecessor, done func(isSent bool)) {
-	seize := func() {
+func (h *Hub) succeedBy(deadline time.Duration, p meta.Predecessor, done func(fate)) {
+	askMetadata := func() {
 		if p.WillKey != "" {
-			h.errandFor(p.Owner).await(done).claim(true)
+			h.errandFor(p.Owner).await(done).claim()
 		} else {
-			done(true)
+			done(fate{IsSent: true})
 		}
 	}
 	switch n, _ := h.metadata.Cluster().Node(p.Sender.Node); {
-	case p.Sender == h.self, h.errands[p.Owner] != nil && h.errands[p.Owner].will != nil:
+	case p.Sender == h.self:
 		h.finish(p.Owner, done)
-	case n.Down || n.Boot > p.Sender.Boot || !h.mesh.Alive(p.Sender.Node):
-		seize()
+	case n.Down || n.Boot > p.Sender.Boot:
+		askMetadata()
 	default:
 		h.desk.Ask(p.Sender.Node, p, takeoverPatience, func(answer progress, _ bool) {
 			switch {
 			case answer.HasEnded:
-				done(answer.IsSent)
+				done(answer.Fate)
 			case answer.IsBusy && h.loop.Now() < deadline:
 				h.succeedBy(deadline, p, done)
 			default:
-				seize()
+				askMetadata()
 			}
 		})
 	}

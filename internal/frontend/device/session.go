@@ -198,10 +198,11 @@ func (s *session) declare(done func(*amqp.Error)) {
 		return
 	}
 	d := broker.QueueDeclare{Name: durableQueue(c.client.Name), Durable: true, IgnoresCounts: true}
-	if s.isClean { // Its name is new, so that it need not wait for the end of its predecessor's.
+	d.Args = amqp.Table{"x-message-deduplication": true} // For wills: see withID.
+	if s.isClean {                                       // Its name is new, so that it need not wait for the end of its predecessor's.
 		d.Name, d.Durable, d.Exclusive = queuePrefix+c.client.Name+"qos0-"+c.hub.randomText(), false, true
 	} else if expiry := c.hub.sessionExpiry; expiry > 0 {
-		d.Args = amqp.Table{"x-expires": expiry.Milliseconds()}
+		d.Args["x-expires"] = expiry.Milliseconds()
 	}
 	if err := cmp.Or(c.broker.MayUseQueue(auth.Read, d.Name), c.broker.MayUseQueue(auth.Write, d.Name)); err != nil {
 		done(err)

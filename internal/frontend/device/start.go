@@ -33,15 +33,15 @@ func (c *Conn) Start(hello *mqtt.Connect) {
 		c.fail(fromMetadata(err))
 		return
 	}
+	presence := meta.Presence{Client: c.client}
 	if hello.Will != nil {
 		if err := c.broker.MayPublish(hello.Will); err != nil {
 			c.fail(err)
 			return
 		}
+		presence.Will, presence.RetainsWill, presence.Author = c.hub.withID(hello.Will), hello.RetainsWill, c.broker.Author()
 	}
-	cmd := meta.AttachDevice{
-		Owner: c.owner, Presence: meta.Presence{Client: c.client, Will: hello.Will, RetainsWill: hello.RetainsWill}, SessionQueue: durableQueue(c.client.Name),
-	}
+	cmd := meta.AttachDevice{Owner: c.owner, Presence: presence, SessionQueue: durableQueue(c.client.Name)}
 	cmd.Discards = hello.IsClean && c.broker.MayUseQueue(auth.Configure, cmd.SessionQueue) == nil
 	c.isBusy = true // Even if its client leaves at once, nothing is carried out before its admission.
 	c.broker.Admit(func(err *amqp.Error) {
@@ -119,18 +119,24 @@ func (c *Conn) succeedAll(earlier []meta.Predecessor, then func()) {
 	succeeded()
 }
 
-// follow calls succeeded once, and goes on asking until the predecessor's will has been sent.
+// follow calls succeeded once the predecessor's will can no longer replace a retained message, and goes on asking until it has been sent.
 func (c *Conn) follow(p meta.Predecessor, succeeded func()) {
-	c.hub.succeed(p, func(isSent bool) {
+	c.hub.succeed(p, func(f fate) {
 		switch i := slices.Index(c.unsentWills, p.WillKey); {
 		case i < 0:
-		case isSent:
+		case f.IsSent:
 			c.unsentWills = slices.Delete(c.unsentWills, i, i+1)
 			c.hub.loop.Defer(c.Resume)
 		case c.state < aborted:
-			c.hub.loop.After(willPause, func() { c.follow(p, func() {}) })
+			next := func() {}
+			if p.Sender = f.Sender; f.IsUnretained {
+				next = succeeded
+			}
+			c.hub.loop.After(willPause, func() { c.follow(p, next) })
 		}
-		succeeded()
+		if !f.IsUnretained {
+			succeeded()
+		}
 	})
 }
 

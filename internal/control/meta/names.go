@@ -34,7 +34,19 @@ func (t *NodeTable) Holder(name string) (Node, bool) {
 	return t.nodes[i], true
 }
 
+// apply has a node that was drained in its absence drain again, until it too has said that it is empty.
 func (c Join) apply(s *State) (Result, *Error) {
+	_, known := s.Nodes.Get(c.Node.ID)
+	r, err := c.enter(s)
+	n, _ := s.Nodes.Get(c.Node.ID)
+	mayHaveMessages := known && n.State == Drained && !n.Erased && !n.Superseded
+	if err == nil && mayHaveMessages && s.Upgrade.Active >= version.Sixth {
+		s.reopenDrain(n.ID, "until it has erased its copies")
+	}
+	return r, err
+}
+
+func (c Join) enter(s *State) (Result, *Error) {
 	claim := c.Node
 	if claim.ID == 0 || claim.Name == "" {
 		return Result{}, Errorf(Invalid, "a node needs a name")

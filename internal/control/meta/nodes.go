@@ -298,7 +298,7 @@ func (c FinishDrain) apply(s *State) (Result, *Error) {
 		return Result{}, nil
 	}
 	for _, n := range s.Nodes.namesakes(n.Name) {
-		n.State = Drained
+		n.State, n.Erased = Drained, !n.Down && s.Upgrade.Active >= version.Sixth
 		s.Nodes.putNode(n)
 	}
 	return Result{Changed: true}, nil

@@ -166,7 +166,7 @@ func (c Retain) apply(s *State) (Result, *Error) {
 	if n, _ := s.Nodes.Get(c.Node); old == nil || !s.MayHaveStrayed(old) || n.State < Draining || slices.Contains(old.Holders(), c.Node) {
 		return Result{}, nil
 	}
-	s.reopenDrain(c.Node)
+	s.reopenDrain(c.Node, forForgottenCopies)
 	q := *old
 	q.Generation++
 	q.Leaving = append(slices.Clone(q.Leaving), c.Node)
@@ -174,9 +174,11 @@ func (c Retain) apply(s *State) (Result, *Error) {
 	return Result{Changed: true}, nil
 }
 
+const forForgottenCopies = "for copies that the metadata had forgotten"
+
 // reopenDrain takes back the claim that a node which is drained or removed holds nothing. It is then
 // asked and waited for like any other, and is drained once more when its copies have moved.
-func (s *State) reopenDrain(id ident.Node) {
+func (s *State) reopenDrain(id ident.Node, why string) {
 	n, _ := s.Nodes.Get(id)
 	if n.State < Drained {
 		return
@@ -192,7 +194,7 @@ func (s *State) reopenDrain(id ident.Node) {
 		}
 		s.Nodes.putNode(n)
 	}
-	s.editNodes([]Node{n}, "drover", "drain again, for copies that the metadata had forgotten", func(n *Node) { n.State = min(n.State, Draining) })
+	s.editNodes([]Node{n}, "drover", "drain again, "+why, func(n *Node) { n.State = min(n.State, Draining) })
 }
 
 // leapPast moves the record's counters to an era after their own and that of counter. Lost entries can have reached neither.
@@ -269,7 +271,7 @@ func (c Readmit) apply(s *State) (Result, *Error) {
 		return Result{}, Errorf(Unavailable, "no node that holds queue '%s' has joined yet", q.Name)
 	}
 	for _, id := range q.Desired {
-		s.reopenDrain(id)
+		s.reopenDrain(id, forForgottenCopies)
 	}
 	if q.VHostID = c.Queue.VHostID; s.VHosts.vhosts[q.VHost] != nil && s.VHostIDs[q.VHost] != q.VHostID {
 		q.VHost = fmt.Sprintf("%.200s.recovered-%d", q.VHost, q.VHostID)

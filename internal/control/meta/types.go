@@ -64,6 +64,8 @@ type Node struct {
 	// Superseded says that another disk has its name now, or that it is a cell which was Replaced. If it runs all the same, it
 	// takes part in its groups until they have moved, and serves no client.
 	Superseded bool `cbor:"9,keyasint,omitempty"`
+	// Erased says, if it is Drained, that it was up and empty when its drain ended. It needs version.Sixth.
+	Erased bool `cbor:"73,keyasint,omitempty"`
 	// Vacant says that an operator has admitted the next disk to come under its name.
 	Vacant bool `cbor:"22,keyasint,omitempty"`
 	// ClaimedRack is the rack that it was started with, if that is not Rack.

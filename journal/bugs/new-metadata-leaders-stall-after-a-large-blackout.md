@@ -1,6 +1,6 @@
 # After a blackout of a million queues, each new leader of the metadata stalls and is deposed
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -29,10 +29,21 @@ With the changes their leader's loop still fell up to 1.7 s behind in the first 
 | Each lease on an exchange with many bindings encoded a MiB, and one entry released them all. | 4 ms for each cell and exchange | Pages are encoded once, and a few are sent in a turn. |
 
 The last was the first guess, and a wrong one: that run's clients did not use those exchanges.
-The turn itself is still unbounded. To cut it short would let timers judge peers whose messages are still unread, which needs care.
+
+These followed. Each has a test that fails without it.
+
+| change | why |
+|---|---|
+| A turn takes a break every 100 ms, in which its output leaves. The metadata's leader sends its heartbeats then, with the wait of its unread frames as its lag. | Its peers already waited up to 5 s for a node that says that it lags, but a leader in a long turn could not say so. |
+| A lease and a lookup wait 25 s for a leader that is in reach, as a command did. A grant that has lapsed on its way is asked for again. | A lease failed after 10 s whatever the cause, and its publishes were nacked. A lookup was patient only on a node that had lately had another answered, which none has after a blackout. |
+| A question about a queue that nobody has reported makes no track. | Each made one, which every status and each second's look for warnings then visited. |
+
+The first plan was to cut the turn short and fire all timers. But a late timer is how the mesh, the sessions and the logins each learn that frames lie unread.
+With timers on time, they would have judged silent peers, let a consumer overtake its messages, and admitted a revoked user. So timers still wait, and only the heartbeats do not.
 
 ## Test
 
-`base/loop`: `TestATimerDoesNotWaitForAWholeFloodOfEvents` is expected to fail. It shows the unbounded turn, and not the whole outage.
+`base/loop`: `TestAFloodOfEventsIsTakenWithBreaksAndBeforeAnyTimer`. `core`: `TestTheMetadatasLeaderKeepsItsTermThroughALongTurnButNotAnEndlessOne`.
+`net/peer`: `TestANodeThatSaysThatItIsBehindIsAwaitedAndDoesNotBlameItsDisk`. `control/controller`: `TestALookupAndALeaseOutlastMetadataThatIsSlowButNotGone` and `TestQuestionsAboutUnreportedQueuesLeaveNoTracks`.
 
 `control/controller`: `TestQuestionsThatTimeOutDoNotGetPastTheWindow`, `TestAllWhoWaitForANewLeadersStatusShareOne` and `TestAFloodOfLeasesOnALargeExchangeIsGrantedOverManyTurns` failed without their bounds. The third row has no test.

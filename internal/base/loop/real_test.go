@@ -114,3 +114,39 @@ func TestTimersFireInOrderUnlessStopped(t *testing.T) {
 		t.Errorf("%d timers fired, of %d, or not in order", len(fired), len(want))
 	}
 }
+
+// A leader's heartbeats must leave while it reads what all other nodes have sent it. Its timers must not judge those nodes before that.
+func TestAFloodOfEventsIsTakenWithBreaksAndBeforeAnyTimer(t *testing.T) {
+	const flood = 1000
+	r, taken, fired := NewReal(), 0, make(chan int, 1)
+	var breaksAt []int
+	flushedAt := 0
+	r.InBreaks(func(waited time.Duration) {
+		if breaksAt = append(breaksAt, taken); waited < time.Duration(taken)*time.Millisecond {
+			t.Errorf("after %d events, the next is said to have waited %v", taken, waited)
+		}
+	})
+	r.Post(func() {
+		r.After(time.Millisecond, func() { fired <- taken })
+		r.Finally(func() { flushedAt = taken })
+	})
+	for range flood {
+		r.Post(func() {
+			taken++
+			time.Sleep(time.Millisecond)
+		})
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go r.Run(ctx)
+	if at := <-fired; at != flood {
+		t.Fatalf("the timer overtook %d events", flood-at)
+	}
+	eventsMax, last := int(breakAfter/time.Millisecond)+eventsPerLook, 0
+	for _, at := range append(breaksAt, flood) {
+		if at-last > eventsMax || flushedAt > eventsMax {
+			t.Fatalf("the breaks came after %v events, and the first one's output left after %d", breaksAt, flushedAt)
+		}
+		last = at
+	}
+}

@@ -139,3 +139,21 @@ func TestALeaderOfManyQueuesWaitsLongerForAReportThatIsUnderWay(t *testing.T) {
 		}
 	}
 }
+
+// Each status and each look for warnings takes a pass over the tracks that have no leader.
+func TestQuestionsAboutUnreportedQueuesLeaveNoTracks(t *testing.T) {
+	d := newDesk(t)
+	d.placements = 4
+	d.declare(1000)
+	d.lead()
+	tr := d.m.leader.tracker
+	before := tr.tracks.Len()
+	for _, q := range d.m.state.Queues.Records()[1:] {
+		if got := tr.locate(q.Group); !slices.Equal(got.Nodes, q.Desired) {
+			t.Fatalf("a queue on %v is said to be on %v", q.Desired, got.Nodes)
+		}
+	}
+	if made := tr.tracks.Len() - before; made > 0 {
+		t.Errorf("the questions have made %d tracks", made)
+	}
+}

@@ -93,6 +93,29 @@ func (m *Mesh) patience(k *link, now time.Duration) time.Duration {
 	return wait
 }
 
+// backlog is how long this node's unread frames had waited, when it last said so.
+type backlog struct{ waited, saidAt time.Duration }
+
+// value lasts until the next break of a long turn.
+func (b backlog) value(now time.Duration) time.Duration {
+	if now-b.saidAt >= beatPeriod {
+		return 0
+	}
+	return b.waited
+}
+
+// SayBehind sends the heartbeats that are due in the middle of a long turn. They give the wait of the unread frames as
+// this node's lag, so its peers wait up to swampedWaitMax for an answer. It is for a node whose successor would be as swamped.
+func (m *Mesh) SayBehind(waited time.Duration) {
+	now := m.loop.Now()
+	m.backlog = backlog{waited, now}
+	for _, k := range m.active {
+		if !k.down && now-k.lastSent >= beatPeriod {
+			m.greet(k)
+		}
+	}
+}
+
 // A link may take lagFactor times the lag. Beyond lagHeavy the network is full, and its
 // links differ far more widely, since one lost packet holds up all that is behind it.
 const (

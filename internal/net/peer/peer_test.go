@@ -162,3 +162,20 @@ func FuzzReceive(f *testing.F) {
 		w.RunFor(time.Second)
 	})
 }
+
+// The end of its last sync is among the events that it has yet to take.
+func TestANodeThatSaysThatItIsBehindIsAwaitedAndDoesNotBlameItsDisk(t *testing.T) {
+	w, a, b := pair()
+	began := w.Now()
+	b.loop.InBreaks(func(waited time.Duration) {
+		b.store.Stall = w.Now() - began
+		b.SayBehind(waited)
+	})
+	b.loop.Swamp(time.Minute, 100*time.Millisecond)
+	if w.RunFor(4 * time.Second); !a.Heard(b.Self()) || len(a.events) > 0 {
+		t.Errorf("it was given up: %v", a.events)
+	}
+	if w.RunFor(2 * time.Second); a.Alive(b.Self()) {
+		t.Error("it is still awaited")
+	}
+}

@@ -124,6 +124,21 @@ func (l *Loop) Resume() {
 	l.wakeIn(0)
 }
 
+// Swamp is Pause for a loop that spends d on one turn's events, and takes a break after each period.
+func (l *Loop) Swamp(d, period time.Duration) {
+	l.Pause()
+	for waited := period; waited < d; waited += period {
+		l.world.After(waited, func() {
+			if !l.killed {
+				l.inTurn = true
+				l.turn.Break(waited)
+				l.inTurn = false
+			}
+		})
+	}
+	l.world.After(d, l.Resume)
+}
+
 // Kill ends the loop, and the work that it has not yet done.
 func (l *Loop) Kill() { l.killed = true }
 
@@ -186,6 +201,9 @@ func (l *Loop) Reset(t *loop.Timer, d time.Duration) {
 
 // Within implements loop.Loop. Most loops have one clock here, so rounding would make nodes act together.
 func (l *Loop) Within(d time.Duration, f func()) { l.After(d, f) }
+
+// InBreaks implements loop.Loop. Only Swamp makes a turn long.
+func (l *Loop) InBreaks(f func(waited time.Duration)) { l.turn.InBreaks(f) }
 
 // Go implements loop.Loop.
 func (l *Loop) Go(work, done func()) {

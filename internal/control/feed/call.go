@@ -198,7 +198,7 @@ func (c *Client) resendAll() {
 
 func (c *Client) sweep() {
 	now := c.loop.Now()
-	if c.hasLeaderInReach() {
+	if c.hasLeaderInReach() && !c.leadsAlone() {
 		c.hopeUntil = now + leaderlessMax
 	}
 	for _, k := range c.pending.Values() {
@@ -217,6 +217,15 @@ func (c *Client) sweep() {
 // hasLeaderInReach is false without a majority: a leader that loses it says so, and is then no longer ours.
 func (c *Client) hasLeaderInReach() bool {
 	return c.leader != 0 && c.mesh.Heard(c.leader) && c.complaint == ""
+}
+
+// leadsAlone reports whether this node takes itself for the leader, although most voters are down to it.
+func (c *Client) leadsAlone() bool {
+	if c.leader != c.mesh.Self() || c.Cluster() == nil {
+		return false
+	}
+	voters := c.Cluster().Voters
+	return 2*len(slices.DeleteFunc(slices.Clone(voters), c.mesh.Alive)) >= len(voters)
 }
 
 func hasADownNode(cl *meta.Cluster) bool {

@@ -42,6 +42,11 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [returned-leaver-is-drained-before-it-has-erased](returned-leaver-is-drained-before-it-has-erased.md) | A leaver that returns shows as drained before it has erased its messages |
+| [new-metadata-leaders-stall-after-a-large-blackout](new-metadata-leaders-stall-after-a-large-blackout.md) | After a blackout of a million queues, each new leader of the metadata stalls and is deposed |
+| [will-follows-a-disconnect](will-follows-a-disconnect.md) | An MQTT will is sent after a DISCONNECT, if the device's next node has just been cut off |
+| [next-node-repeats-a-will](next-node-repeats-a-will.md) | An MQTT will comes twice, if the device's next node has just been cut off |
+| [two-successors-send-a-will](two-successors-send-a-will.md) | Two healthy nodes each send an MQTT will, if its device tries one and then the other |
 | [migrate-strands-a-skipped-queues-letters](migrate-strands-a-skipped-queues-letters.md) | `migrate` exited with 0 while a skipped retry queue still fed a moved one |
 | [dry-run-passes-an-empty-queue](dry-run-passes-an-empty-queue.md) | `migrate --dry-run` exited with 0 for an empty queue that the move would refuse |
 | [repaired-disk-stays-old](repaired-disk-stays-old.md) | A disk that had caught up long ago was still called old |

@@ -63,7 +63,7 @@ No limit was raised, no timing was eased, and no seed was dropped. One scene bec
 ### Weaker since then
 
 1. **`interop`: `TestMigratingPrioritiesAndDelays`.** Exit code 3 is right while a delayed message waits. The first edit, in 5f8541a8, failed when the reader ran it: an earlier run of the mover in the same test still expected 0. The second edit passes, because the priorities now move before the delayed exchange exists. So the test no longer has a dry run that must accept a delayed exchange with a waiting message, or a second run that finds that exchange already moved. The note does not say so. The old order passes if both real runs expect 3, which the reader tried. That has been done since, and restores both checks.
-2. **`controller`: the two tests of the inbox.** They require the same order, and a batch of the flood still fills a turn. But the weight of a shelf's report now comes from the tracker, and these tests and the new one supply it themselves. No test reads the tracker's count, so they would pass if it were always 0.
+2. **`controller`: the two tests of the inbox.** They require the same order, and a batch of the flood still fills a turn. But the weight of a shelf's report now comes from the tracker, and these tests and the new one supply it themselves. No test reads the tracker's count, so they would pass if it were always 0. [That has been mended since.](breaks.md)
 
 ### As strict since then, or stricter
 

@@ -10,50 +10,91 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 )
 
+// inboxDesk is a leader whose real tracker takes and weighs the reports. It notes the Seq of each batch that is taken.
+type inboxDesk struct {
+	*desk
+	in    *inbox
+	group *meta.PlacementGroup
+	taken []uint64
+}
+
+const seatsPerShelf = 128
+
+func newInboxDesk(t *testing.T) *inboxDesk {
+	d := &inboxDesk{desk: newDesk(t)}
+	d.placements = 1
+	d.declare(seatsPerShelf)
+	d.lead()
+	l := d.m.leader
+	d.in, d.group = l.inbox, d.m.state.Queues.PlacementGroup(l.tracker.groups.IDs()[0])
+	d.in.take = func(n *node, batch *protocol.Reports, arrivedAt time.Duration) int {
+		d.taken = append(d.taken, batch.Seq)
+		return l.takeReports(n, batch, arrivedAt)
+	}
+	for _, id := range d.group.Record.Desired {
+		l.publisher.openStream(l.roster.nodes[id])
+	}
+	return d
+}
+
+// add has one of the group's nodes send a batch.
+func (d *inboxDesk) add(place int, batch protocol.Reports) {
+	n := d.m.leader.roster.nodes[d.group.Record.Desired[place]]
+	batch.Stream = n.id
+	d.in.add(n, &batch)
+}
+
+// shelves reports the group's shelf several times. Each seat has so many bytes of figures, and four others.
+func (d *inboxDesk) shelves(times, figureBytes int) (encoded []byte) {
+	shelf := meta.Report{Group: aShelf, Replica: 1, Term: 1}
+	for _, id := range d.group.MemberIDs() {
+		shelf.Seats.AddListed(meta.ListedSeat{Group: id, Revision: 1, Figures: make([]byte, figureBytes)})
+	}
+	for range times {
+		encoded = protocol.AppendShelf(encoded, &shelf)
+	}
+	return encoded
+}
+
 func TestAFloodOfReportsIsTakenInOrderOverSeveralTurns(t *testing.T) {
-	world, taken := virtual.NewWorld(1), uint64(0)
-	in := &inbox{term: &term{loop: world.NewLoop()}, take: func(_ *node, batch *protocol.Reports, _ time.Duration) int {
-		if batch.Seq != taken {
-			t.Fatalf("batch %d was taken as number %d", batch.Seq, taken)
-		}
-		taken++
-		return 0
-	}}
-	in.loop.Post(func() {
+	d, quarter := newInboxDesk(t), []byte(nil)
+	for len(quarter) < reportBytesPerTurn/4 {
+		quarter = protocol.AppendReport(quarter, &meta.Report{Group: d.group.MemberIDs()[0], Replica: 1})
+	}
+	d.in.loop.Post(func() {
 		for seq := range uint64(100) {
-			in.add(nil, &protocol.Reports{Seq: seq, Groups: make([]byte, reportBytesPerTurn/4)})
+			d.add(0, protocol.Reports{Seq: seq, Groups: quarter})
 		}
-		if taken != 4 {
-			t.Errorf("the first turn took %d batches", taken)
+		if len(d.taken) != 4 {
+			t.Errorf("the first turn took %d batches", len(d.taken))
 		}
 	})
-	if world.RunFor(time.Second); taken != 100 || !in.isEmpty() || in.waitingBytes != 0 {
-		t.Errorf("%d batches were taken, and %d bytes wait", taken, in.waitingBytes)
+	if d.world.RunFor(time.Second); len(d.taken) != 100 || !slices.IsSorted(d.taken) || !d.in.isEmpty() || d.in.waitingBytes != 0 {
+		t.Errorf("the batches %v were taken, and %d bytes wait", d.taken, d.in.waitingBytes)
 	}
 }
 
-// A leader's report of a seat has some 25 bytes. A drain of 500,000 copies brings several for each, and a busy loop has 300 turns a second.
+// A leader's report of a seat has some 25 bytes, and a follower's four. A drain of 500,000 copies brings several for each, and a busy loop has 300 turns a second.
 func TestATurnTakesThousandsOfSeatsAndMoreOnceReportsAreStale(t *testing.T) {
-	const seatsPerShelf = 100
-	world, seats := virtual.NewWorld(1), 0
-	l := world.NewLoop()
-	in := &inbox{term: &term{loop: l}, take: func(*node, *protocol.Reports, time.Duration) int {
-		seats += seatsPerShelf
-		return seatsPerShelf
-	}}
-	l.Post(func() {
-		for range 1000 {
-			in.add(nil, &protocol.Reports{Shelves: make([]byte, 25*seatsPerShelf)})
+	for figureBytes, seatsMin := range map[int]int{21: 1500, 0: 2000} {
+		d := newInboxDesk(t)
+		l, shelf := d.in.loop.(deskLoop).Loop.(*virtual.Loop), d.shelves(1, figureBytes)
+		l.Post(func() {
+			for range 1000 {
+				d.add(0, protocol.Reports{Shelves: shelf})
+			}
+			l.Pause()
+		})
+		d.world.RunFor(time.Second)
+		if seats := seatsPerShelf * len(d.taken); seats < seatsMin || seats > 2*seatsMin {
+			t.Errorf("with %d bytes of figures, the first turn took %d seats", figureBytes, seats)
 		}
-		l.Pause()
-	})
-	if world.RunFor(time.Second); seats < 1500 || seats > 3000 {
-		t.Errorf("the first turn took %d seats", seats)
-	}
-	seats = 0
-	l.Resume()
-	if world.RunFor(partPause / 2); seats < 6000 || seats > 12_000 {
-		t.Errorf("a late turn took %d seats", seats)
+		d.taken = nil
+		l.Resume()
+		d.world.RunFor(partPause / 2)
+		if seats := seatsPerShelf * len(d.taken); seats < 4*seatsMin || seats > 8*seatsMin {
+			t.Errorf("with %d bytes of figures, a late turn took %d seats", figureBytes, seats)
+		}
 	}
 }
 
@@ -110,21 +151,18 @@ func TestReadersThatAskTogetherShareOneSort(t *testing.T) {
 }
 
 func TestANodesFirstBatchGoesAheadOfOtherNodesReportsButNotOfItsOwn(t *testing.T) {
-	world, flooding, starting := virtual.NewWorld(1), new(node), new(node)
-	var taken []uint64
-	in := &inbox{term: &term{loop: world.NewLoop()}, take: func(_ *node, batch *protocol.Reports, _ time.Duration) int {
-		taken = append(taken, batch.Seq)
-		return len(batch.Shelves)
-	}}
-	in.loop.Post(func() {
+	const flooding, starting = 0, 1
+	d := newInboxDesk(t)
+	flood := d.shelves(reportBytesPerTurn/seatBytes/seatsPerShelf, 0) // Only its seats make it fill a turn.
+	d.in.loop.Post(func() {
 		for seq := range uint64(3) {
-			in.add(flooding, &protocol.Reports{Seq: seq, Shelves: make([]byte, reportBytesPerTurn/seatBytes)})
+			d.add(flooding, protocol.Reports{Seq: seq, Shelves: flood})
 		}
-		in.add(flooding, &protocol.Reports{Seq: 3, First: true})
-		in.add(starting, &protocol.Reports{Seq: 9, First: true})
+		d.add(flooding, protocol.Reports{Seq: 3, First: true})
+		d.add(starting, protocol.Reports{Seq: 9, First: true})
 	})
-	if world.RunFor(time.Second); !slices.Equal(taken, []uint64{0, 9, 1, 2, 3}) {
-		t.Errorf("the batches were taken in the order %v", taken)
+	if d.world.RunFor(time.Second); !slices.Equal(d.taken, []uint64{0, 9, 1, 2, 3}) {
+		t.Errorf("the batches were taken in the order %v", d.taken)
 	}
 }
 

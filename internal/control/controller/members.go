@@ -33,8 +33,9 @@ func (tr *tracker) onSummaries(n *node, summaries []protocol.GroupSummary, all b
 	if !all {
 		return
 	}
-	for g := range tr.groups.All() {
-		if !g.record.IsHeldBy(n.ID) {
+	for _, id := range tr.state.Queues.Held(n.ID) {
+		g := tr.groups.Get(id)
+		if g == nil {
 			continue
 		}
 		if n.missing.Get(g.record.Group) != nil {

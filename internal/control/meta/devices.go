@@ -133,7 +133,7 @@ const (
 	SubscriptionsMax = 1000
 	// adoptedMax bounds the work of one AdoptDevices.
 	adoptedMax = 1024
-	// smallWillBytes are taken even by a full catalog, which must not lock a fleet out. The number of connections bounds them.
+	// smallWillBytes are taken even by a full catalog, which must not lock a fleet out. Each node bounds its connections, and the wills that it has waiting.
 	smallWillBytes = 1 << 10
 	// presenceBytes is the memory of a Presence beside its names and its will.
 	presenceBytes = 160
@@ -417,8 +417,8 @@ func (c ClaimWill) apply(s *State) (Result, *Error) {
 	if !w.isAllowed(s.rights.current) {
 		return Result{Changed: forgetDevice(s, c.Owner), Will: &ClaimedWill{Presence: w.Presence, IsRefused: true}}, nil
 	}
-	if w.RetainsWill { // Only once, lest it replace what its client has retained since. Its room was counted with the will.
-		retain(s, s.VHosts.vhosts[w.Client.VHost], w.Will)
+	if w.RetainsWill { // Only once, lest it replace what its client has retained since.
+		retainWill(s, w.Client.VHost, w.Will)
 	}
 	w.passTo(c.Sender)
 	claimed := &ClaimedWill{Presence: w.Presence, MayRepeat: w.MayRepeat}

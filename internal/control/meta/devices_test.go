@@ -112,3 +112,25 @@ func TestOnlyTheMetadataGivesAWillAnotherSender(t *testing.T) {
 	expect(DetachDevice{Owner: o, HasSentWill: true}, "nothing")
 	expect(ClaimWill{o, other}, "nothing")
 }
+
+func TestWillsCannotOutgrowTheRoomForRetainedMessages(t *testing.T) {
+	s := stateForDevices(version.Sixth)
+	put := func(topic string, bodyBytes int) *Error {
+		return s.run(PutRetained{VHost: "/", Messages: []amqp.Message{deviceMessage(topic, bodyBytes)}}).Err
+	}
+	put("small", 1)
+	put("large", 1)
+	for i := 0; put(fmt.Sprint(i), retainedPayloadBytesMax) == nil; i++ {
+	}
+	for i, scene := range []struct {
+		topic                    string
+		willBytes, retainedBytes int
+	}{{"new", 10, 0}, {"small", 10, 10}, {"large", 2 * smallWillBytes, 0}} {
+		o := Owner{Node: 1, Connection: uint64(i + 1)}
+		s.run(AttachDevice{Owner: o, Presence: Presence{Client: Name{"/", scene.topic}, Will: deviceMessage(scene.topic, scene.willBytes), RetainsWill: true}})
+		claimed := s.run(ClaimWill{o, o.Run()}).Result.Will
+		if m, _ := s.VHosts.vhosts["/"].retained.messages.Get([]byte(scene.topic)); claimed == nil || len(m.Body()) != scene.retainedBytes {
+			t.Errorf("%+v has left %d bytes retained, and its sender has %v", scene, len(m.Body()), claimed)
+		}
+	}
+}

@@ -91,6 +91,17 @@ func (c PutRetained) apply(s *State) (Result, *Error) {
 	return Result{Changed: true}, nil
 }
 
+// retainWill cannot refuse. Without room a will still ends its topic's message, which would say that its client is there.
+// It takes that one's place only if it is small, so the excess is bounded.
+func retainWill(s *State, vhost string, will amqp.Message) {
+	v := s.VHosts.vhosts[vhost]
+	_, exists := v.retained.messages.Get(will.RoutingKey())
+	if fits := exists && len(will) <= smallWillBytes || checkRoomToRetain(s, v, vhost, will) == nil; !fits {
+		will = amqp.NewMessage(mqtt.Exchange, string(will.RoutingKey()), will.Header(), nil)
+	}
+	retain(s, v, will)
+}
+
 // CheckRetainedSize refuses a message that is too large to be retained.
 func CheckRetainedSize(m amqp.Message) *Error {
 	if len(m.Body()) > retainedPayloadBytesMax {

@@ -43,6 +43,14 @@ func (h *Hub) withID(will amqp.Message) amqp.Message {
 	return will.WithHeader(will.Header().WithField(queue.DedupHeader, h.randomText()+h.randomText()+h.randomText()))
 }
 
+// checkRoomForWill keeps clients that come and go while publishers are blocked from filling the node and the metadata with wills.
+func (h *Hub) checkRoomForWill(vhost string) *amqp.Error {
+	if h.sending[vhost] < sendingMax {
+		return nil
+	}
+	return amqp.Errorf(amqp.ResourceError, "%d wills of vhost '%s' are waiting in this node, since publishers are blocked or a subscriber's queue is unavailable", sendingMax, vhost)
+}
+
 func (h *Hub) errandFor(o meta.Owner) *errand {
 	if h.errands[o] == nil {
 		h.errands[o] = &errand{hub: h, owner: o, fate: fate{OwedWill: meta.OwedWill{Sender: h.self}}}
@@ -137,6 +145,7 @@ func (e *errand) askForWill(mayAskAgain bool) {
 func (e *errand) send(will *meta.ClaimedWill) {
 	isFlagged := (will.MayRepeat || e.hasTried) && mqtt.QoSOf(will.Will) == 1
 	e.will, e.sender, e.hasLost, e.hasTried = will, e.hub.broker.ConnectTrusted(will.Client.VHost), false, true
+	e.hub.sending[will.Client.VHost]++
 	e.sender.OpenSession(e).PublishWill(will.Will, will.RetainsWill, isFlagged)
 }
 
@@ -152,6 +161,10 @@ func (e *errand) Refused(err *amqp.Error) {
 func (e *errand) Published(_ uint64, _ int, isSaved bool) {
 	e.hub.loop.Defer(func() {
 		e.sender.Close(nil)
+		vhost := e.will.Client.VHost
+		if e.hub.sending[vhost]--; e.hub.sending[vhost] == 0 {
+			delete(e.hub.sending, vhost)
+		}
 		if !isSaved && e.hasLost {
 			e.hub.loop.After(retryPause, func() { e.askForWill(true) })
 			return

@@ -38,6 +38,8 @@ const (
 	busyMax          = 10 * time.Second
 	// errandsMax is how many wills a node sends at once before it stops adopting more.
 	errandsMax = 4096
+	// sendingMax is how many of a vhost's wills may wait in a node before that takes no further client with one.
+	sendingMax = 1 << 15
 )
 
 // Metadata is what devices need of *feed.Client.
@@ -62,6 +64,8 @@ type Hub struct {
 	// A connection of this run is in conns until it has closed, and then in errands until the metadata has forgotten it.
 	conns   map[uint64]*Conn
 	errands map[meta.Owner]*errand
+	// sending counts, by vhost, the wills that have been published and that some queue has yet to save.
+	sending map[string]int
 	// roll is that of the last roll call which has covered every connection, or zero.
 	roll uint64
 	// downSince has the runs that roll calls have lately named as orphans.
@@ -92,7 +96,7 @@ type Stats struct {
 // NewHub returns a hub that does nothing until Start.
 func NewHub(l loop.Loop, b *broker.Broker, metadata Metadata, mesh *peer.Mesh, self meta.Run, log *slog.Logger) *Hub {
 	h := &Hub{loop: l, broker: b, metadata: metadata, self: self, log: log, conns: map[uint64]*Conn{}, errands: map[meta.Owner]*errand{}}
-	h.downSince = map[meta.Run]time.Duration{}
+	h.downSince, h.sending = map[meta.Run]time.Duration{}, map[string]int{}
 	h.desk = inquiry.New(l, mesh, peer.Devices, func(p meta.Predecessor, reply func(progress)) {
 		if p.Sender != self {
 			reply(progress{})

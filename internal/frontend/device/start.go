@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -21,8 +22,8 @@ const (
 	// While a claim to a client ID is slow, its client is pinged. If that goes unheard, its close may have been lost in the same cut.
 	pingPause  = 500 * time.Millisecond
 	unheardMax = 3 * time.Second
-	// willPause is between a connection's questions about a predecessor's will.
-	willPause = 250 * time.Millisecond
+	// Between its questions about a predecessor's will, a connection waits for a tenth of its age, within these bounds.
+	willPauseMin, willPauseMax = 250 * time.Millisecond, 3 * time.Second
 )
 
 var errUnheard = errors.New("the client has been out of reach while its CONNECT waited for the metadata")
@@ -35,7 +36,7 @@ func (c *Conn) Start(hello *mqtt.Connect) {
 	}
 	presence := meta.Presence{Client: c.client}
 	if hello.Will != nil {
-		if err := c.broker.MayPublish(hello.Will); err != nil {
+		if err := cmp.Or(c.broker.MayPublish(hello.Will), c.hub.checkRoomForWill(c.client.VHost)); err != nil {
 			c.fail(err)
 			return
 		}
@@ -132,7 +133,8 @@ func (c *Conn) follow(p meta.Predecessor, succeeded func()) {
 			if p.Sender = f.Sender; f.IsUnretained {
 				next = succeeded
 			}
-			c.hub.loop.After(willPause, func() { c.follow(p, next) })
+			pause := min(max((c.hub.loop.Now()-c.attachedAt)/10, willPauseMin), willPauseMax)
+			c.hub.loop.After(pause, func() { c.follow(p, next) })
 		}
 		if !f.IsUnretained {
 			succeeded()

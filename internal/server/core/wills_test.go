@@ -202,3 +202,34 @@ func TestAWillNeedsItsUsersPermissionWhenItIsSent(t *testing.T) {
 		}
 	})
 }
+
+func TestWillsThatWaitAreBounded(t *testing.T) {
+	t.Parallel()
+	f := fleet{newRig(t, 1, 3)}
+	f.takeClients(f.nodes...)
+	n, limit := f.nodes[0], meta.Limit{Tenant: meta.Tenant{VHost: "/"}, Kind: meta.MaxStoredBytes, Value: 1}
+	f.connect(0, "watcher").subscribe("state", 1).leave()
+	f.connect(0, "filler").publish("state", "fills the vhost")
+	f.do(n, meta.SetLimit{Limit: limit})
+	f.RunFor(10 * time.Second)
+	const bound, batch = 1 << 15, 1 << 10
+	for first := 0; first < bound; first += batch {
+		var clients []*devicetest.Client
+		for i := range batch {
+			hello := mqtt.Connect{ClientID: fmt.Sprint(first + i), VHost: "/", User: "admin", Will: devicetest.NewMessage("state", 1, "gone")}
+			clients = append(clients, devicetest.Dial(n.loop, n.Broker, n.Devices, hello))
+		}
+		f.await("CONNACKs", func() bool {
+			return !slices.ContainsFunc(clients, func(c *devicetest.Client) bool { return !c.IsAccepted })
+		})
+		for _, c := range clients {
+			c.Drop()
+		}
+	}
+	f.RunFor(time.Second)
+	f.dial(0, "one more", withWill("state", "gone")).expectClosed("wills of vhost '/' are waiting")
+	f.connect(0, "without a will")
+	f.do(n, meta.SetLimit{Limit: limit, Clear: true})
+	f.await("the wills", func() bool { return n.Devices.Stats().Wills == bound })
+	f.connect(0, "one more", withWill("state", "gone"))
+}

@@ -14,7 +14,7 @@ func (c *conn) joinPoller() error {
 func (c *conn) readAll(in *input) (err error) {
 	r := newReader(c, in)
 	sock, plain := c.sock.(*socket.Conn)
-	if !plain {
+	if !plain || c.device != nil {
 		return r.run()
 	}
 	sock.Serve(func() { err = r.run() })

@@ -8,7 +8,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/reconcile"
 )
 
-// The planner sends no copy to a node that is sick, or that has stalled a move, while another will do. It goes on avoiding that
+// The planner sends no copy to a node that is sick, or mute, or has stalled a move, while another will do. It goes on avoiding that
 // node until all moves have ended. So a drain gives up each target at most once, however often the node's health changes.
 
 // avoidance is how long a node is avoided after it has stalled a move. Only another move can show that it has recovered.
@@ -22,6 +22,8 @@ type avoided struct {
 	isOn   bool
 	until  time.Duration // at the earliest
 	stalls int
+	// hasNothing says that it cannot have fetched any part of the copies that are on their way to it.
+	hasNothing bool
 }
 
 // stalledBy returns the node whose copy holds up the group's move, or zero.
@@ -54,7 +56,8 @@ func (p *planner) reviewAvoided() (changed bool) {
 			p.roster.noteStall(n.ID)
 		}
 		a := &n.avoided
-		if n.Sick && !n.Down {
+		isMute, hasNothing := p.targets.judge(n.ID.Machine())
+		if a.hasNothing = hasNothing; (n.Sick || isMute) && !n.Down {
 			a.until = max(a.until, now)
 		}
 		isDue := a.until != 0 && now <= a.until
@@ -71,27 +74,5 @@ func (p *planner) reviewAvoided() (changed bool) {
 // isLoading reports whether a node should keep the large copies that it is fetching, even if it is avoided.
 // Loading a backlog at full speed can make a sound disk or link seem sick.
 func (n *node) isLoading() bool {
-	return n.vitals.FetchIsFast || !n.Sick && !n.vitals.FetchIsStuck
-}
-
-// silentShare is the part of the nodes beyond which silence looks like overload, which further moves would only feed.
-const silentShare = 8
-
-// noticeSilence has the moves that are under way planned around a silent node, half a second before that is marked down. Every queue
-// that has it as a target, or as a member beside a leaver, waits for that plan. If the node is back by then, only small queues have moved in vain.
-func (p *planner) noticeSilence() {
-	var silent []*node
-	for _, record := range p.state.Nodes.All() {
-		n := p.roster.nodes[record.ID]
-		if !n.Down && !n.Unwanted() && !p.mesh.Alive(n.ID) && !p.mesh.Refuses(n.ID) && !p.tracker.atRest() {
-			silent = append(silent, n)
-		} else {
-			n.isPassedOver = false
-		}
-	}
-	isRare := len(silent) <= max(len(p.state.Nodes.All())/silentShare, 1)
-	for _, n := range silent {
-		p.wanted = p.wanted || isRare && !n.isPassedOver
-		n.isPassedOver = isRare
-	}
+	return !n.avoided.hasNothing && (n.vitals.FetchIsFast || !n.Sick && !n.vitals.FetchIsStuck)
 }

@@ -17,7 +17,10 @@ import (
 const receiversOneIn = 3
 
 // haul is what a plan leaves a machine to do, in bytes, and what it holds.
-type haul struct{ in, out, held int64 }
+type haul struct {
+	in, out, held int64
+	receives      bool // copies, however small
+}
 
 // hauls leaves out the queues that cannot move now.
 func hauls(queues []placement.Queue, moves []placement.Move) map[ident.Machine]*haul {
@@ -33,10 +36,10 @@ func hauls(queues []placement.Queue, moves []placement.Move) map[ident.Machine]*
 		return all[n.Machine()]
 	}
 	for _, q := range queues {
-		if q.Bytes == 0 {
+		holders, desired := q.Holders, planned[q.Group]
+		if q.Bytes == 0 && !q.Moving && desired == nil {
 			continue
 		}
-		holders, desired := q.Holders, planned[q.Group]
 		if holders == nil {
 			holders = q.Desired
 		}
@@ -50,7 +53,8 @@ func hauls(queues []placement.Queue, moves []placement.Move) map[ident.Machine]*
 		}
 		for _, n := range desired {
 			if !q.Blocked && !slices.Contains(holders, n) {
-				of(n).in += q.Bytes
+				h := of(n)
+				h.in, h.receives = h.in+q.Bytes, true
 			}
 		}
 	}

@@ -33,7 +33,7 @@ func (s *Steward) shouldLeadViewed(n ident.Node) bool {
 
 func (s *Steward) fitnessViewed(n ident.Node) fitness {
 	switch w := s.viewed.group; {
-	case s.isSlowViewed(n):
+	case s.isSlowViewed(n), n == s.mesh.Self() && w.id != ident.MetaGroup && w.mayBeToBlame():
 		return ailing
 	case w.id == ident.MetaGroup || s.cluster == nil || !s.cluster.Transfers.Has(n):
 		return sound

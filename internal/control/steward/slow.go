@@ -159,6 +159,14 @@ func (s *Steward) waitFor(w *group, g *multiraft.Replica, m member.Member, isSet
 	isSlowest := waited >= patience+slowerFactor*quickestLag(g, m)
 	up.named = isSlowest && !s.mesh.Sick(s.mesh.Self()) // From a sick node, every other may seem slow.
 	up.accepted = up.accepted || waited >= patience+replanWait
+	if up.named {
+		w.blamedIn = w.record.Generation
+	}
+}
+
+// mayBeToBlame reports whether a move goes on after a copy that this node named has been replaced. The slow end of their link may be this one.
+func (w *group) mayBeToBlame() bool {
+	return w.record.Settled < w.blamedIn && w.blamedIn < w.record.Generation
 }
 
 // hasEnded reports whether the metadata may take a group's move for done, given the latest view, in which it is settled.

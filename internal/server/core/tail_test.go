@@ -29,7 +29,10 @@ func (s *saturated) Confirm(_ uint64, err error) {
 	s.send()
 }
 
-func newSaturated(t *testing.T) *saturated {
+func newSaturated(t *testing.T) *saturated { return newWindowed(t, 1000) }
+
+// newWindowed keeps so many publishes on their way. The consumer keeps up with a few dozen.
+func newWindowed(t *testing.T, window int) *saturated {
 	s := &saturated{rig: newRig(t, 1, 6, func(c *Config) { c.SegmentBytes = 8 << 20 })}
 	s.record = s.declare(s.nodes[0], "busy")
 	s.converge(s.nodes[0])
@@ -42,7 +45,7 @@ func newSaturated(t *testing.T) *saturated {
 	s.queue = s.gateway.Sessions.Queue(s.record.Group, s.record.Desired)
 	s.gateway.loop.Post(func() {
 		s.queue.Consume(session.ConsumeOptions{Prefetch: 64}, s, s.must)
-		for range 1000 {
+		for range window {
 			s.send()
 		}
 	})
@@ -95,6 +98,27 @@ func TestATargetThatCannotKeepUpWithABusyQueueIsSoonReplaced(t *testing.T) {
 	})
 	if took := s.Now() - began; took > 6*time.Second {
 		t.Errorf("that took %v, with a backlog of %d MiB", took, g.Bytes()>>20)
+	}
+}
+
+// The leader takes the first target for the slow one, since its other links carry the load.
+func TestAMoveEndsUnderAnotherLeaderIfTheFirstIsSlowToReachEveryTarget(t *testing.T) {
+	t.Parallel()
+	s := newWindowed(t, 20)
+	isTarget := func(name string) bool {
+		return slices.ContainsFunc(s.targets, func(n *machine) bool { return n.name == name })
+	}
+	s.net.Rate = func(from, to string) int {
+		if isTarget(to) && (from == s.leader.name || s.leader.Raft.Replica(s.record.Group).Leading()) { // No detour is any quicker.
+			return 128 << 10
+		}
+		return 0
+	}
+	leaver := s.followers[0]
+	s.RunFor(time.Second)
+	s.do(s.gateway, meta.Drain{Selection: selectionOf([]*machine{leaver})})
+	if !s.RunUntil(10*time.Second, func() bool { return !leaver.Raft.Has(s.record.Group) }) {
+		t.Error("the copy has not moved")
 	}
 }
 

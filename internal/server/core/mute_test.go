@@ -108,6 +108,41 @@ func TestAMuteTargetKeepsTheLargeCopiesThatItHasBegunToFetch(t *testing.T) {
 	})
 }
 
+// At a million queues the leaders' next reports are seconds away.
+func TestNoQueueIsBlockedByATargetThatHasBeenReplaced(t *testing.T) {
+	t.Parallel()
+	eachSwap(t, 10, 0, func(s *swap) {
+		dead, spare := s.targets[0], s.targets[1:]
+		s.do(s.first, meta.SetMoves{Paused: new(true)})
+		s.do(s.first, meta.SetMaintenance{Selection: selectionOf(s.nodes), On: true})
+		s.targets = s.targets[:1]
+		s.begin()
+		s.RunFor(time.Second)
+		s.crash(dead)
+		s.do(s.first, meta.SetMoves{Paused: new(false)})
+		isBlocked := func(q meta.QueueStatus) bool { return q.State == "blocked" }
+		s.await("the moves are blocked", func() bool { return slices.ContainsFunc(s.wantedOn(dead), isBlocked) })
+		s.crowd(130 * ms)
+		s.do(s.first, meta.SetMaintenance{Selection: selectionOf(spare)})
+		for range 20 {
+			s.first.loop.Post(func() {
+				s.first.Feed.Queues(meta.QueueQuery{}, func(list *meta.QueueList, err error) {
+					s.must(err)
+					for _, q := range list.Queues {
+						if isBlocked(q) && slices.Contains(q.Record.Desired, spare[0].Mesh.Self()) {
+							s.Errorf("%s is blocked: %s", q.Record.Name, q.Reason)
+						}
+					}
+				})
+			})
+			s.RunFor(30 * ms)
+		}
+		if len(s.wantedOn(spare[0])) == 0 {
+			s.Error("the target has not been replaced")
+		}
+	})
+}
+
 func TestNoTargetIsMuteWhenAllNodesAreSlowTogether(t *testing.T) {
 	t.Parallel()
 	faults := map[string]func(*swap){

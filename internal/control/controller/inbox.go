@@ -15,7 +15,9 @@ const (
 	// Once reports have waited for staleAfter, a turn takes catchUpFactor times as many. Every move waits for them to end.
 	staleAfter    = 250 * time.Millisecond
 	catchUpFactor = 4
-	// inboxBytesMax is more than one report of every queue takes. Beyond it, batches are taken as they come, which slows their senders.
+	// While clients wait for other work, a turn takes one part in yieldFactor. No client needs a report.
+	yieldFactor = 4
+	// inboxBytesMax is for nodes before version.Sixth, which do not wait for receipts. Beyond it, batches are taken as they come.
 	inboxBytesMax = 192 << 20
 )
 
@@ -23,7 +25,8 @@ const (
 // Commands and heartbeats share their links, and would otherwise wait for seconds behind the reports.
 type inbox struct {
 	*term
-	take func(from *node, batch *protocol.Reports, arrivedAt time.Duration) (seats int)
+	take        func(from *node, batch *protocol.Reports, arrivedAt time.Duration) (seats int)
+	clientsWait func() bool
 
 	waiting                  []reportBatch
 	waitingBytes, takenBytes int // the latter in this turn
@@ -58,7 +61,10 @@ func (in *inbox) takePart() {
 	if !in.isEmpty() && in.loop.Now()-in.waiting[len(in.waiting)/2].arrivedAt >= staleAfter {
 		bytesMax *= catchUpFactor
 	}
-	for !in.isEmpty() && in.takenBytes < bytesMax {
+	for yields := in.clientsWait(); !in.isEmpty() && in.takenBytes < bytesMax; {
+		if yields && !in.waiting[0].First && in.takenBytes >= reportBytesPerTurn/yieldFactor {
+			break
+		}
 		in.takeFirst()
 	}
 	if !in.isEmpty() {

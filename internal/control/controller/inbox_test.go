@@ -198,3 +198,31 @@ func TestReadersOfOneListShareItsParts(t *testing.T) {
 		t.Errorf("%d parts were made", len(made))
 	}
 }
+
+func TestReportsYieldToWorkThatClientsWaitFor(t *testing.T) {
+	const batchesPerTurn = 16
+	for name, begin := range map[string]func(*inboxDesk){
+		"lookups": func(d *inboxDesk) {
+			for range 2 * lookupsPerTurn {
+				d.m.leader.answerer.lookups.add(func() {})
+			}
+		},
+		"a starting node": func(d *inboxDesk) { d.add(1, protocol.Reports{First: true}) },
+	} {
+		d := newInboxDesk(t)
+		part := d.shelves(2, 0)
+		d.in.loop.Post(func() {
+			begin(d)
+			d.taken = nil
+			for range 2 * batchesPerTurn {
+				d.add(0, protocol.Reports{Shelves: part})
+			}
+			if len(d.taken) > batchesPerTurn/yieldFactor {
+				t.Errorf("beside %s, a turn took %d batches", name, len(d.taken))
+			}
+		})
+		if d.world.RunFor(time.Second); len(d.taken) != 2*batchesPerTurn {
+			t.Errorf("beside %s, %d batches were taken in the end", name, len(d.taken))
+		}
+	}
+}

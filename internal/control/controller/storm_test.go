@@ -313,3 +313,47 @@ func TestALookupAndALeaseOutlastMetadataThatIsSlowButNotGone(t *testing.T) {
 		}
 	}
 }
+
+// After a blackout, each copy that lacks its record asks for it by reporting, again and again.
+func TestANodeThatKeepsChangingWaitsForTheLeaderAndThenReportsTheLatest(t *testing.T) {
+	const queues, nodes = 3000, 3
+	r := newRig(t, 1, nodes, 3)
+	r.declare(queues)
+	r.converge(10 * time.Second)
+	h, leader, sentBytes := r.bystander(), r.metaLeader(), 0
+	var held [][]byte
+	leader.mesh.Handle(peer.ToController, func(from ident.Node, msg []byte) {
+		if from == h.id() {
+			held, sentBytes = append(held, msg), sentBytes+len(msg)
+		} else {
+			leader.control.Receive(from, msg)
+		}
+	})
+	for published := range uint64(100) {
+		for _, id := range h.Groups() {
+			r.byNum[id].published = published + 1
+			h.feed.Changed(id)
+		}
+		r.world.RunFor(40 * time.Millisecond)
+	}
+	if share := 8 << 20 / nodes; sentBytes > share*5/4 {
+		t.Errorf("it has sent %d bytes, of which the leader has taken none", sentBytes)
+	}
+	leader.mesh.Handle(peer.ToController, leader.control.Receive)
+	for _, msg := range held {
+		leader.control.Receive(h.id(), msg)
+	}
+	r.world.RunFor(time.Second)
+	list, led := must(r, func(done func(*meta.QueueList, error)) { h.feed.Queues(meta.QueueQuery{}, done) }), 0
+	for _, q := range list.Queues {
+		if q.Leader != h.name {
+			continue
+		}
+		if led++; q.Stats.Published != 100 {
+			t.Fatalf("queue %s is known as of change %d", q.Name, q.Stats.Published)
+		}
+	}
+	if led == 0 {
+		t.Error("the node leads no queue")
+	}
+}

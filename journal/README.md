@@ -111,6 +111,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [lazy-starts](lazy-starts.md) | after a restart, copies start when they are needed; where a blackout spends its time |
 | [births](births.md) | new queues are born as seats; what bounds the import, the declares and the blackout of a million |
 | [crowds-at-the-metadata](crowds-at-the-metadata.md) | repeats and lists that fed on themselves |
+| [a-window-for-reports](a-window-for-reports.md) | what really stalled the metadata after a large blackout |
 | [shelves-model](shelves-model.md) | the rules of shelves in the exhaustive model; three gaps in the first five |
 | [seats-in-tools](seats-in-tools.md) | what backups, `inspect` and the other tools got wrong about queues on shelves |
 | [idle-and-saturated](idle-and-saturated.md) | an idle node's cost was wake-ups and not scans; entries that grow while the loop lags |

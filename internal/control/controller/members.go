@@ -10,7 +10,7 @@ import (
 )
 
 // A node sums up each of its placement groups in a revision and a checksum. If those are wrong, it is sent all of the
-// group's members. That is how it learns of a group that is moving to it, and how it catches up after a restart or a lost message.
+// group's members. That is how it catches up after a restart or a lost message. It is sent those of a group that is moving to it unasked.
 
 const (
 	// membersPerTurn take about two milliseconds to pack. membersPause leaves the loop to others.

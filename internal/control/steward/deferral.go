@@ -11,7 +11,7 @@ import (
 //
 //   - A follower in good standing gets its record when it is next looked at.
 //   - Of a placement group's idle leaders, only the first gets it, as their pilot. It waits in line for all of them, and takes them
-//     along if it can. The rest are looked at once it waits no more.
+//     along if it can. The rest are looked at once it waits no more. Like seats, they reserve no room until they get a message.
 
 // deferrals has the pilots, by placement group.
 type deferrals struct {
@@ -24,7 +24,7 @@ func (d *deferrals) putsOff(w *group, like *meta.Queue) bool {
 	s, placement := d.steward, like.Shared.Group
 	g := s.host.Replica(w.id)
 	isOrdinary := g != nil && w.record.IsGrouped() && w.record.Shared.Group == placement && member.Era(w.record.Revision) == member.Era(like.Revision)
-	if !isOrdinary || !like.IsHeldBy(s.mesh.Self()) || g.Bytes() >= lightBytes || len(s.earmarks.all) > 0 {
+	if !isOrdinary || !like.IsHeldBy(s.mesh.Self()) || g.Bytes() >= lightBytes {
 		return false
 	}
 	if !g.Leading() {
@@ -52,6 +52,15 @@ func (d *deferrals) catchUp(w *group) {
 		if !d.steward.IsAboard(w.id) {
 			d.steward.pullRecord(w)
 		}
+	}
+}
+
+// hurry gives a passenger that is about to grow its new placement at once, since its targets must reserve the room. The rest follows in this turn.
+func (d *deferrals) hurry(w *group) {
+	if s := d.steward; w.hasOldRecord {
+		s.takeRecord(w, s.Record(w.id))
+		w.hasOldRecord = true
+		s.agenda.touch(w)
 	}
 }
 

@@ -16,6 +16,7 @@ func (s *Steward) Charge(id ident.Group, config member.Config, bytes int64) {
 	}
 	w := s.group(id)
 	w.meter.admittedBytes += bytes
+	s.deferrals.hurry(w)
 	if !s.mayMove(w) {
 		return
 	}

@@ -248,6 +248,7 @@ func (s *Steward) reportErased(name ident.Group) (r meta.Report, exists bool) {
 func (s *Steward) reportShelf(w *group, shelf *multiraft.Shelf) meta.Report {
 	r := s.report(w, shelf.Replica())
 	r.Seats.Grow(shelf.Len())
+	s.stats.ReportedSeats += uint64(shelf.Len())
 	for i, id := range shelf.Aboard() {
 		f := figuresOf(shelf, i)
 		if !r.Leading {

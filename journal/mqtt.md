@@ -240,3 +240,41 @@ The metadata does not know a token's scopes. A token's expiry is also the ordina
 `TestWillsInAStorm` in `server/core` has 16 devices connect, give up on a CONNECT, disconnect, drop and vanish, while one or two faults at a time hit five nodes: kills, pauses, cuts, cuts between two nodes in one or both directions, drains and blackouts.
 Half of the faults hit the node of a clean subscriber, so that wills and publishes wait. Three offline sessions record the wills. The oracle knows only what clients did and which nodes were harmed.
 It allows no missing will, no second copy, and none after a later "online". It allows one after a DISCONNECT only if the client's own node was harmed in that episode. A seed has about 750 wills, and `-willseeds` plays more seeds.
+It found rule 5 within 30 seeds, and then passed 300. Its sessions de-duplicate, so it no longer sees a needless second sender: with every claim granted, its four seeds pass. `TestOnlyTheMetadataGivesAWillAnotherSender` in `meta` covers that rule.
+No test fails if a slow answer to a claim is trusted.
+
+## What a review of the rest found
+
+| find | now |
+|---|---|
+| A retained will skipped the bounds on retained messages, so a client that came and went with new topics could fill the metadata. | Without room, a will clears its topic's message, or replaces it if the will is small. |
+| Wills piled up without bound while publishers were blocked. | A node refuses clients with a will while 32,768 of their vhost's wait in it. |
+| A successor asked about each waiting will four times a second, for as long as it waited. | The pause grows to 3 s. |
+
+Each roll call still passes over all wills that are due, on the metadata's leader. That was not measured with many of them.
+
+## The drain that gave no result, and memory
+
+The limit of 110 s had covered the whole run, of which enrolling takes about 55 s on a quiet host. That run had lost 1,411 s of CPU, so it was probably still enrolling. It left no record, so this is an inference.
+Three more runs, of `eb788a61` on a 32-core virtual machine, each ended within 73 s and lost nothing.
+
+| run | enrolled a second | drain | PUBACK p99 before; during | unanswered | CPU withheld |
+|---|---|---|---|---|---|
+| 1 | 3,535 | 2.58 s | 797; 1,928 ms | 21 | 4 s |
+| 2 | 3,512 | 3.23 s | 27; 2,007 ms | 22 | 20 s |
+| 3 | 3,665 | 3.40 s | 19; 82 ms | 0 | 3 s |
+
+**The p99 did not hold in two of them, and I have not traced why.** Both had unanswered commands, so the killed node had publishers. The lab counts a command from when it was due, so their reconnection may be the cause.
+
+De-duplication has no cost that these runs can show. With 1,000 devices on three nodes, 73,000, 78,000 and 92,000 commands a second were delivered without it, and 101,000, 74,000 and 106,000 with it. Other changes lie between those commits too.
+
+An offline session took 4.6 KB among 60,000, in one run on three nodes. I changed nothing for that.
+A connection took 21.3 KB, of which 8 were its reader's stack, which the handshake had grown. Go halves a stack only while under a quarter is in use, counting 800 bytes of reserve, and the waiting reader's frames took about 2,000 bytes.
+
+| frames of the waiting reader | a connection, among 4,500, in one run each |
+|---|---|
+| as they were | 21.3 KB |
+| with the handshake and the refusal in functions of their own | 21.0 KB |
+| and without the two frames that only the poller needs | 16.5 KB |
+
+The margin is only some tens of bytes, and no test guards it. `drover-lab mqtt --rest` shows it.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/raft/cold"
 )
 
@@ -43,7 +44,7 @@ func (l lead) freeze() frozenState {
 	if l.leader != nil {
 		return l.leader.freeze()
 	}
-	s, state := l.shelf, l.shelf.seats.SeatState(l.seat)
+	s, state := l.shelf, queue.SpelledOut(l.shelf.seats.SeatState(l.seat)) // An answer without a state is a refusal.
 	frozen := frozenState{term: l.term, unixMillis: s.host.loop.Wall().UnixMilli(), roughBytes: len(state)}
 	frozen.encode = func() ([]byte, []uint64, cold.Set) { return state, nil, nil }
 	if s.stateOf(l.seat).Timed() {

@@ -64,8 +64,8 @@ type tracked struct {
 	isCaptured, failed bool
 	// isStill says that a restore held it at its latest capture.
 	isStill bool
-	// isClosed is from that capture too.
-	isClosed bool
+	// isClosed is from that capture too. So is isUnused, which says that only the definitions had its settings.
+	isClosed, isUnused bool
 }
 
 // attempt is the try to store all that one snapshot refers to.
@@ -252,7 +252,8 @@ func (t *taking) finish(a *attempt) {
 		t.Progress.Queues.Add(1)
 	}
 	q.outlet, q.isStill = outletOf(q.Name.VHost, a.state.LetterSettings()), a.state.IsStill()
-	q.isClosed = a.state.State() == queue.Closed
+	_, _, isConfigured := a.state.Settings()
+	q.isClosed, q.isUnused = a.state.State() == queue.Closed, !isConfigured
 	parcels := a.state.Inbox().LatestParcels()
 	q.state, q.plans, q.hasLetters = a.given.State, plansOf(a.state), a.state.Stats().Dead > 0
 	q.isBusy = q.isBusy || q.isCaptured && (a.state.Departed() != q.departed || !slices.Equal(parcels, q.parcels))

@@ -23,7 +23,7 @@ func (r *restoring) rehearse(ctx context.Context, existing, wanted, outcome *def
 	if err != nil {
 		return err
 	}
-	for _, t := range where(r.targets, func(t *target) bool { return !t.exists() }) {
+	for _, t := range where(r.targets, func(t *target) bool { return !t.exists() || !t.hasSettings }) {
 		h := hopTo(t.name.VHost, t.name.Name)
 		settings := e.settings[h]
 		if !h.isQueue || t.name.Name == meta.QuarantineQueue { // No definition or policy shapes these.

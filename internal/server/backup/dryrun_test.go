@@ -38,3 +38,13 @@ func TestADryRunPredictsARefusalOverAPolicy(t *testing.T) {
 		})
 	}
 }
+
+func TestADryRunKnowsTheLimitOfAQueueThatWasNeverUsed(t *testing.T) {
+	r := newRig(t)
+	r.declareUnderPolicies("q").fill("m", 3)
+	s := r.take()
+	r.queues, r.routing = nil, `"policies":[{"vhost":"/","name":"all","pattern":"","definition":{"max-length":2}}],`
+	r.declareUnused("q")
+	plan := r.restore(s, RestoreOptions{DryRun: true})
+	r.want([]any{plan.Messages, len(plan.Gaps)}, "[2 1]")
+}

@@ -101,10 +101,34 @@ func (t *taking) review(ctx context.Context, p *passes) (unsettled map[string]st
 	if t.defined, err = t.export(ctx); err != nil {
 		return nil, err
 	}
+	if err := t.findOutletsOfUnused(before); err != nil {
+		return nil, err
+	}
 	for _, q := range t.rerouted(before) {
 		unsettled[q.Name.VHost] = "the routes of its dead or delayed messages kept changing, so some may be missing"
 	}
 	return unsettled, nil
+}
+
+// findOutletsOfUnused takes them from some definitions, unless no other queue could pass anything on to those.
+func (t *taking) findOutletsOfUnused(d *definitions) error {
+	unused := where(t.queues, func(q *tracked) bool { return q.isUnused })
+	if len(unused) == 0 || !slices.ContainsFunc(t.queues, (*tracked).mayPassOn) {
+		return nil
+	}
+	e, err := d.effects()
+	if err != nil {
+		return err
+	}
+	for _, q := range unused {
+		q.outlet = e.outletOf(hop{Name: q.Name, isQueue: true})
+	}
+	return nil
+}
+
+// mayPassOn reports whether it has an outlet, and messages for that. A transaction's messages may be on their way to a delayed exchange.
+func (q *tracked) mayPassOn() bool {
+	return q.outlet != nil && (q.saved != nil || !hopTo(q.Name.VHost, q.Name.Name).isQueue)
 }
 
 // rerouted returns the queues whose captured messages may need something of earlier definitions that the latest lack.
@@ -125,7 +149,6 @@ func (t *taking) rerouted(before *definitions) []*tracked {
 		retired.beyond[h] = q.outlet
 	}
 	return where(sources, func(q *tracked) bool {
-		isDelayed := !hopTo(q.Name.VHost, q.Name.Name).isQueue // A transaction's messages may be on their way to it.
-		return (q.saved != nil || isDelayed) && (hasOtherPolicies[q.Name.VHost] || retired.faultFrom(q.outlet) != nil)
+		return q.mayPassOn() && (hasOtherPolicies[q.Name.VHost] || retired.faultFrom(q.outlet) != nil)
 	})
 }

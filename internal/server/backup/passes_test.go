@@ -216,6 +216,26 @@ func TestARouteThatIsRetiredDuringABackupCostsAnotherPass(t *testing.T) {
 	}
 }
 
+func TestARouteThatIsRetiredBeyondAnUnusedQueueCostsAnotherPass(t *testing.T) {
+	r := newRig(t)
+	jobs, wait := r.declare("jobs", queue.Settings{}), r.declare("wait", queue.Settings{DeadLetter: true, ReplacesKey: true, DeadLetterKey: "relay"})
+	r.declareUnused("relay")
+	wait.fill("m", 1)
+	const policies = `"policies":[{"vhost":"/","name":"p","pattern":"relay","definition":{"dead-letter-exchange":"x"}}],`
+	r.routing = policies + routeToJobs
+	r.beforeExport = func() {
+		if r.readBytes > 0 && r.routing != policies {
+			wait.passOn(jobs)
+			r.routing = policies
+		}
+	}
+	var holders []string
+	_, err := r.job().Verify(t.Context(), r.take(), func(q meta.Name, _ queue.Exported) { holders = append(holders, q.Name) })
+	if r.must(err); fmt.Sprint(holders) != "[jobs]" {
+		t.Errorf("the backup has the message in %v", holders)
+	}
+}
+
 func TestALetterThatReachesItsTargetBetweenTheirCapturesCostsAnotherPass(t *testing.T) {
 	r := newRig(t)
 	source := r.declare("source", queue.Settings{DeadLetter: true, DeadLetterExchange: "x"})

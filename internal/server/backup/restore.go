@@ -107,6 +107,8 @@ type target struct {
 	unixMillis int64
 	// isRecovered says that it has lost entries at some time.
 	isRecovered bool
+	// hasSettings is false while only the definitions have them, as for a queue that was never used. A hold brings them.
+	hasSettings bool
 
 	// staleTerm, stage and isAgain are as in meta.Fill. heldAs is the queue that this run has seen to be still.
 	staleTerm uint64
@@ -259,7 +261,8 @@ func (r *restoring) watch(ctx context.Context, targets []*target, isWanted func(
 }
 
 func (r *restoring) note(t *target, s snapshot) {
-	settings, _, _ := s.state.Settings()
+	settings, _, hasSettings := s.state.Settings()
+	t.hasSettings = hasSettings
 	t.messages, t.limits, t.order, t.outlet = countOf(s.state), limitsOf(s.state), settings.Order, outletOf(t.name.VHost, settings)
 	t.unixMillis = s.given.UnixMillis - max(s.given.NowMillis-s.state.StillSinceMillis(), 0)
 	t.stats, t.isRecovered = s.state.Stats(), member.Era(s.given.Term) > 0

@@ -89,6 +89,13 @@ func (c *cluster) declare(name string, s queue.Settings) *machine {
 	return m
 }
 
+// declareUnused makes a queue whose log has yet to get its settings, as that of one which was born idle.
+func (c *cluster) declareUnused(name string) *machine {
+	m := c.declare(name, queue.Settings{})
+	m.state, m.log = queue.Queue{}, nil
+	return m
+}
+
 func (m *machine) apply(op queue.Op) {
 	m.log = append(m.log, queue.EncodeEntry(1, []queue.Op{op}))
 	queue.PutUnder(version.Fifth, m.log[len(m.log)-1])

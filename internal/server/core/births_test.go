@@ -10,6 +10,8 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/form"
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/queuehost"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
 )
 
@@ -84,6 +86,27 @@ func TestNewQueuesAreBornAsSeats(t *testing.T) {
 		}
 		s.publishToEach()
 		s.expectEach(s.queues)
+	})
+}
+
+func TestABackupReadsQueuesThatWereNeverUsedAndWakesNone(t *testing.T) {
+	withNursery(t, func(s *shelved) {
+		s.bear(20, amqp.Table{"x-max-length": 1})
+		s.RunFor(time.Second)
+		wakes := s.wakes()
+		for _, q := range s.queues {
+			leader, one := s.seatsOf(q)[0], []ident.Group{q.Group}
+			s.askBackup(leader, queuehost.BackupQuestion{Freeze: one, Frozen: 1, Hold: time.Second})
+			for _, frozen := range []uint64{1, 0} {
+				given := s.askBackup(leader, queuehost.BackupQuestion{Snapshots: one, Frozen: frozen}).Snapshots[0].State
+				if state, err := queue.Restore(given); len(given) == 0 || err != nil || state.Stats().Ready != 0 {
+					s.Fatalf("the leader of %s gives the state %q: %v", q.Name, given, err)
+				}
+			}
+		}
+		if s.wakes() != wakes {
+			s.Fatalf("the backup has woken %d copies", s.wakes()-wakes)
+		}
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/reconcile"
 	"github.com/drover-mq/drover/internal/control/steward"
+	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/server/admin"
 )
@@ -68,7 +69,7 @@ func (n local) stateHashes(ctx context.Context) (hashes []admin.StateHash, err e
 			return nil, err
 		}
 		if encode != nil {
-			h.SHA256 = fmt.Sprintf("%x", sha256.Sum256(encode()))
+			h.SHA256 = fmt.Sprintf("%x", sha256.Sum256(queue.SpelledOut(encode())))
 			hashes = append(hashes, h)
 		}
 	}

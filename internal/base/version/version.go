@@ -35,7 +35,7 @@ const OldestServed = Fifth
 
 // ErrOutdated says why a node takes no clients under such a version, and what the operator can do.
 var ErrOutdated = errors.New("this release rolls only from a finalized " + oldestServedRelease + ", and the cluster is older. " +
-	"Go back, roll to " + oldestServedRelease + " and finalize; or stop every node and start them all with this release")
+	"Go back, roll to each release in turn up to " + oldestServedRelease + ", and finalize each; or stop every node and start them all with this release")
 
 // oldestServedRelease is the release that brought OldestServed.
 const oldestServedRelease = "v0.6.0"

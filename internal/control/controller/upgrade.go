@@ -68,7 +68,7 @@ func (r *roster) upgradeWaitsFor() string {
 	if upgrade.Active == upgrade.Target {
 		return ""
 	}
-	text := fmt.Sprint("the upgrade to cluster version ", upgrade.Target, " is being finalized")
+	text := fmt.Sprint(meta.WaitingForUpgrade, upgrade.Target, " is being finalized")
 	if _, awaited := r.pins(); len(awaited) > 0 {
 		text += "; these nodes must run a release that knows it, or be drained and removed: " + firstFew(awaited)
 	}

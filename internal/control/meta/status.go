@@ -54,6 +54,9 @@ const (
 	WaitingForSpares = "spare copies still to be erased"
 )
 
+// WaitingForUpgrade begins the line about a finalize that is under way. `drover roll` looks for that too.
+const WaitingForUpgrade = "the upgrade to cluster version "
+
 // AddWarnings merges more warnings into the status, and brings Health up to date.
 func (s *Status) AddWarnings(more []health.Warning) {
 	s.Warnings = health.Merge(slices.Concat(s.Warnings, more))

@@ -29,7 +29,8 @@ type watchedNode struct {
 	name, disk string
 	run        ident.Boot
 	restarting bool      // It was told to restart, and no later run has joined yet.
-	downSince  time.Time // zero while it is live or restarting
+	starting   bool      // That run has joined, and has yet to be seen live. Its further cells may take much longer than its first.
+	downSince  time.Time // zero while it is live, restarting or starting
 }
 
 // newRollWatch starts from a status, unless the cluster is not fit for a roll.
@@ -76,10 +77,13 @@ func (w *rollWatch) observe(s *admin.Status, now time.Time) error {
 		case isNewRun && w.version != "" && seen.Version != w.version:
 			return fmt.Errorf("%s came back with version %s, not %s", n.name, seen.Version, w.version)
 		case isNewRun:
-			n.run, n.restarting = seen.Run, false
+			n.run, n.restarting, n.starting = seen.Run, false, true
+		}
+		if seen.Live && seen.Run == n.run {
+			n.starting = false
 		}
 		switch {
-		case seen.Live || n.restarting:
+		case seen.Live || n.restarting || n.starting:
 			n.downSince = time.Time{}
 		case n.downSince.IsZero():
 			n.downSince = now
@@ -94,14 +98,14 @@ func (w *rollWatch) observe(s *admin.Status, now time.Time) error {
 // If the cluster has not converged, that still depends on its stragglers.
 func (w *rollWatch) unsettled(s *admin.Status) string {
 	for _, n := range w.nodes {
-		if n.restarting {
+		if n.restarting || n.starting {
 			return n.name + " has not come back"
 		}
 		if !n.downSince.IsZero() {
 			return n.name + " is down"
 		}
 	}
-	if !s.Converged && !mayOnlyChurn(s) {
+	if !s.Converged && !w.mayOnlyChurn(s) {
 		return notConverged(s)
 	}
 	for _, warning := range s.Warnings {
@@ -120,12 +124,21 @@ func waitsFor(s *admin.Status, what string) bool {
 	return slices.ContainsFunc(s.Waiting, func(line string) bool { return strings.HasPrefix(line, what) })
 }
 
-// mayOnlyChurn reports whether queues that come and go could be all that keeps the cluster from converging.
-func mayOnlyChurn(s *admin.Status) bool {
+// mayOnlyChurn reports whether queues that come and go could be all that keeps the cluster from converging, apart from a finalize that the roll helps.
+func (w *rollWatch) mayOnlyChurn(s *admin.Status) bool {
 	isOther := func(line string) bool {
+		if strings.HasPrefix(line, meta.WaitingForUpgrade) {
+			return !w.bringsTargetVersion(s)
+		}
 		return !strings.HasPrefix(line, meta.WaitingForQueues) && !strings.HasPrefix(line, meta.WaitingForSpares)
 	}
 	return len(s.Waiting) > 0 && len(s.Blockers) == 0 && !slices.ContainsFunc(s.Waiting, isOther)
+}
+
+// bringsTargetVersion reports whether some node shows that the roll's release knows the version which is being finalized.
+// With any other release, a node that has pinned its disk might not start again.
+func (w *rollWatch) bringsTargetVersion(s *admin.Status) bool {
+	return w.version != "" && slices.ContainsFunc(s.Nodes, func(n meta.NodeStatus) bool { return n.Version == w.version && n.NewestVersion >= s.Version.Target })
 }
 
 // stragglers are the queues that have been in every list of the unsettled ones during a wait. It is nil before the first list.

@@ -31,6 +31,8 @@ func TestARollWatchesOneStatusAfterAnother(t *testing.T) {
 	same := func(*admin.Status) {}
 	back := func(s *admin.Status) { s.Nodes[0].Run, s.Nodes[0].Version = 2, "v2" }
 	down := func(s *admin.Status) { s.Nodes[1].Live = false }
+	starts := func(s *admin.Status) { back(s); s.Nodes[0].Live = false }
+	live := func(s *admin.Status) { s.Nodes[0].Live = true }
 	warn := func(code health.Code) change {
 		return func(s *admin.Status) { s.Warnings = append(s.Warnings, warningOf(code)) }
 	}
@@ -41,6 +43,11 @@ func TestARollWatchesOneStatusAfterAnother(t *testing.T) {
 		"the command did nothing": {[]change{same, same, same, same}, "waits: n1 has not come back"},
 		"back":                    {[]change{back}, "goes on"},
 		"an answer from the past": {[]change{back, func(s *admin.Status) { s.Nodes[0].Run, s.Nodes[0].Version = 1, "v1" }, back}, "goes on"},
+		"its cells start slowly":  {[]change{starts, same, same, same}, "waits: n1 has not come back"},
+		"but they do":             {[]change{starts, same, same, same, live}, "goes on"},
+		"live only in the past":   {[]change{starts, func(s *admin.Status) { s.Nodes[0].Run, s.Nodes[0].Live = 1, true }, starts, same, same}, "waits: n1 has not come back"},
+		"it crashes as it starts": {[]change{starts, func(s *admin.Status) { s.Nodes[0].Run++ }}, "stops: n1 restarted unasked"},
+		"back, and gone again":    {[]change{back, starts, same, same}, "stops: n1 went down"},
 		"catching up":             {[]change{back, func(s *admin.Status) { s.Converged = false }}, "waits: the cluster has not converged"},
 		"a new warning":           {[]change{back, warn(health.DiskFailing)}, "waits: there is a new warning, [disk_failing]"},
 		"mere advice":             {[]change{back, warn(health.RackLossIrreparable)}, "goes on"},
@@ -80,5 +87,24 @@ func TestARollDoesNotBeginOnACriticalCluster(t *testing.T) {
 	s.Warnings = append(s.Warnings, warningOf(health.MemoryLow))
 	if _, err := newRollWatch(s, ""); err == nil {
 		t.Error("it began")
+	}
+}
+
+func TestARollPassesAPendingFinalizeOnlyTowardsAReleaseThatKnowsIt(t *testing.T) {
+	for toVersion, goesOn := range map[string]bool{"v2": true, "v1": false, "v3": false, "": false} {
+		s := fitStatus()
+		s.Converged, s.Waiting = false, []string{"the upgrade to cluster version 6 is being finalized; these nodes must run a release that knows it, or be drained and removed: n2"}
+		s.Version.Active, s.Version.Target = 5, 6
+		s.Nodes[0].Version, s.Nodes[0].NewestVersion, s.Nodes[1].NewestVersion = "v2", 6, 5
+		w, err := newRollWatch(s, toVersion)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if why := w.unsettled(s); (why == "") != goesOn {
+			t.Errorf("a roll to %q waits for %q", toVersion, why)
+		}
+		if s.Waiting = append(s.Waiting, "nodes that have not reported: n1"); w.unsettled(s) == "" {
+			t.Errorf("a roll to %q passes another wait too", toVersion)
+		}
 	}
 }

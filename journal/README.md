@@ -81,6 +81,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [overload](overload.md) | a detector that follows the round trips, and a throttle; overturns the fixed 1.25 s, and "what still fails" in [declare-storms](declare-storms.md) |
 | [the-door](the-door.md) | under overload a node sends on what is answered in 50 ms, and quiet clients go first; what it missed |
 | [trunks](trunks.md) | what the writes between machines carry; one link for each pair of machines, and what it gains and costs |
+| [busy-queues-at-a-distance](busy-queues-at-a-distance.md) | each window on the way of a busy queue, and the one that bound |
 | [the-door-at-a-distance](the-door-at-a-distance.md) | why the busiest queues fell behind at a round trip of 27 ms; nodes that outbid each other |
 | [packets](packets.md) | where the CPU goes on separate machines, and frames kept apart; overturns "never waits for more" in [scale](scale.md) |
 | [fewer-packets](fewer-packets.md) | one connection for both directions, few sets of nodes, and leaders near publishers; why half the CPU is out of reach |

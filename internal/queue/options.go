@@ -89,6 +89,11 @@ const (
 	_
 	// IsBrought marks the Publish or Forward of a message that an operator's tool has brought: see marks.go.
 	IsBrought
+
+	// These need version.Sixth.
+
+	// Widens has a Credit make its consumer's window WideWindowBytes. One without it makes that WindowBytes again.
+	Widens
 )
 
 // diedReasonMax is the most that the bits from diedReasonUnit on can say.
@@ -98,6 +103,8 @@ const diedReasonMax = 7
 func (o Options) format() byte {
 	const fourth = (IsLastChance<<1 - AddsOne) | (Closes-HadWaited)&^wasHeld
 	switch {
+	case o >= Widens:
+		return sixthFormat
 	case o >= Closes:
 		return fifthFormat
 	case o&fourth != 0:

@@ -93,6 +93,7 @@ func TestOptionsAreOneRunOfBits(t *testing.T) {
 		7: {SparesResults, thirdFormat}, 8: {AddsOne, fourthFormat}, 14: {IsLastChance, fourthFormat}, 16: {FromBackup, thirdFormat},
 		17: {diedReasonUnit, thirdFormat}, 20: {HadWaited, fourthFormat}, 24: {wasToBeKept, fourthFormat}, 26: {KeepIfStranded, fourthFormat},
 		29: {CameLate, fourthFormat}, 30: {Closes, fifthFormat}, 32: {ClientFailed, fifthFormat}, 36: {IsBrought, fifthFormat},
+		37: {Widens, sixthFormat},
 	} {
 		if want.Options != 1<<bit || want.Options.format() != want.format {
 			t.Errorf("bit %d is now %#x, of format %d", bit, want.Options, want.Options.format())

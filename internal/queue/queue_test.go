@@ -302,3 +302,30 @@ func BenchmarkAMessagesLife(b *testing.B) {
 		op.First, op.Commands = sent+1, op.Commands[:0]
 	}
 }
+
+func TestEachCreditSaysHowWideTheWindowIs(t *testing.T) {
+	const messageBytes = 1 << 20
+	q, index, number := new(Queue), uint64(0), uint64(1)
+	do := func(commands ...Command) (unacked int) {
+		op := Op{Kind: Batch, Gateway: 1, First: number}
+		for _, c := range commands {
+			op.Commands, op.Format, number = c.Append(op.Commands), max(op.Format, fifthFormat, c.Format()), number+1
+		}
+		index++
+		if err := applyTwice(t, q, index, EncodeEntry(1, []Op{op})); err != nil {
+			t.Fatal(err)
+		}
+		return q.Stats().Unacked
+	}
+	format := func() byte { state, _, _ := q.Freeze().Encode(); return state[0] }
+	do(slices.Repeat([]Command{{Verb: Publish, Data: make([]byte, messageBytes), N: messageBytes}}, 20)...)
+	if held := do(Command{Verb: Consume, Consumer: 1}); held != 2 || format() != fifthFormat {
+		t.Fatalf("a new consumer holds %d, in format %d", held, format())
+	}
+	if held := do(Command{Verb: Credit, Consumer: 1, Terms: Terms{Options: Widens}}, Command{Verb: Consume, Consumer: 2}); held != 8+2 || format() != sixthFormat {
+		t.Fatalf("a wide and a narrow consumer hold %d, in format %d", held, format())
+	}
+	if held := do(Command{Verb: Credit, Consumer: 1, N: 7 * Cost(messageBytes)}); held != 8+2+1 || format() != fifthFormat {
+		t.Fatalf("two narrow consumers hold %d, in format %d", held, format())
+	}
+}

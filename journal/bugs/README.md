@@ -22,7 +22,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [founder-waits-for-a-restarted-newcomer](founder-waits-for-a-restarted-newcomer.md) | A lone founder that reboots with one newcomer in its `--join` waits, unless that has run since it was refused |
 | [guesses-delay-right-logins](guesses-delay-right-logins.md) | Guesses at a password delay that user's right logins from the same address by up to 21 s |
 | [large-letter-waits-for-room](large-letter-waits-for-room.md) | A dead letter of over half a disk's free space waits until there is room |
-| [large-publishes-outrun-consumers](large-publishes-outrun-consumers.md) | Consumers of large messages fall behind for as long as publishers saturate their queue |
 | [migrate-from-rabbitmq-strips-amqp-1-0](migrate-from-rabbitmq-strips-amqp-1-0.md) | A move from RabbitMQ can strip the fields that only AMQP 1.0 has |
 | [new-binding-waits-for-a-dead-node](new-binding-waits-for-a-dead-node.md) | A new binding waits about 5 s for a dead node |
 | [one-full-disk-refuses-new-queues](one-full-disk-refuses-new-queues.md) | In a cluster of three, one full disk can refuse all new queues, and an import's refused items are still logged |
@@ -47,6 +46,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [will-follows-a-disconnect](will-follows-a-disconnect.md) | An MQTT will is sent after a DISCONNECT, if the device's next node has just been cut off |
 | [next-node-repeats-a-will](next-node-repeats-a-will.md) | An MQTT will comes twice, if the device's next node has just been cut off |
 | [two-successors-send-a-will](two-successors-send-a-will.md) | Two healthy nodes each send an MQTT will, if its device tries one and then the other |
+| [large-publishes-outrun-consumers](large-publishes-outrun-consumers.md) | Consumers of large messages fall behind for as long as publishers saturate their queue |
 | [migrate-strands-a-skipped-queues-letters](migrate-strands-a-skipped-queues-letters.md) | `migrate` exited with 0 while a skipped retry queue still fed a moved one |
 | [dry-run-passes-an-empty-queue](dry-run-passes-an-empty-queue.md) | `migrate --dry-run` exited with 0 for an empty queue that the move would refuse |
 | [repaired-disk-stays-old](repaired-disk-stays-old.md) | A disk that had caught up long ago was still called old |

@@ -1,6 +1,6 @@
 # Consumers of large messages fall behind for as long as publishers saturate their queue
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -10,16 +10,19 @@ Status: open
 
 In one round trip a node's session with a queue publishes 8 MiB, and a consumer takes 2.
 
-## What is fixed
+## The first attempt
 
-While a session's own consumers lack only credit, its publishes of 32 KiB or more get a window of 1.5 MiB for each consumer. The consumer then had 640 of 640, and the last confirm came 50 ms later in simulated time.
+While a session's own consumers lacked only credit, its publishes of 32 KiB or more got a window of 1.5 MiB for each consumer. The consumer then had 640 of 640, and the last confirm came 50 ms later in simulated time.
 
 That window alone made it worse: 81 of 640. Credit passed publishes only if the window was full, and the answer that brings deliveries has just emptied it. Now it passes whenever publishes were left waiting. That change alone gave 148.
 
-## What is left
+That did nothing for publishers on another node, which have another session.
 
-Publishers on another node have another session. The leader would have to slow them, and it cannot tell a consumer that lacks only credit from a slow one without a new word from its node.
+## Fix
+
+Under cluster version 6, a consumer that lacks only credit gets [a window of 8 MiB](../busy-queues-at-a-distance.md), which is what one node may publish in a round trip. The smaller window for publishes is gone.
+Several nodes that all saturate one queue still outrun a single consumer, as they may anywhere.
 
 ## Test
 
-`core`: `TestAConsumerOfLargeMessagesKeepsUpWithTheirPublishers`, and `TestAConsumerOfLargeMessagesKeepsUpWithPublishersOnAnotherNode`, which is expected to fail.
+`core`: `TestAConsumerOfLargeMessagesKeepsUpWithTheirPublishers` and `TestAConsumerOfLargeMessagesKeepsUpWithPublishersOnAnotherNode`.

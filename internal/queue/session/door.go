@@ -221,7 +221,9 @@ func (c *Client) reviewDoor() {
 	d.hasCaughtUp = d.tenants.Len() == 0
 	d.width.adjust(now, lag, c.mesh.Lag(), isBehind)
 	d.isNarrow.Store(d.width.isNarrow)
-	if !d.width.isNarrow {
+	if d.width.isNarrow {
+		c.stats.Overloaded += doorPeriod
+	} else {
 		c.admit()
 		d.tenants, d.byName = fair.Turns[*doorTenant]{}, nil
 	}

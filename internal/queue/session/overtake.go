@@ -44,7 +44,7 @@ func (s *session) placeOfPublish(p *pending) (place int) {
 
 // isWindowFull also holds just after an answer has made room, if commands of an earlier turn are about to take that.
 func (s *session) isWindowFull() bool {
-	return s.sentBytes >= s.window() || s.sending.Waiting() || s.isBehind
+	return s.sentBytes >= windowBytes || s.sending.Waiting() || s.isBehind
 }
 
 func (p *pending) overtakes() bool {
@@ -53,28 +53,3 @@ func (p *pending) overtakes() bool {
 
 // yields is false for a worker's publish, since the ack may be that of the job which it answers.
 func (p *pending) yields() bool { return p.Verb == queue.Publish && p.Options&queue.FromWorker == 0 }
-
-// largeBytes is the size from which a publish gives way to consumers. Smaller ones need the whole window for their batches.
-const largeBytes = 32 << 10
-
-// window is how much may be on its way. While consumers lack only credit, large publishes get no more in a round trip than those can take.
-func (s *session) window() int {
-	if s.starvedUntil == 0 || s.sent == s.pending.len {
-		return windowBytes
-	}
-	if next := s.pending.at(s.sent); len(next.Data) < largeBytes || !next.yields() || s.answerWaits() || s.client.loop.Now() >= s.starvedUntil {
-		return windowBytes
-	}
-	return min(max(s.consumers.Len(), 1)*queue.WindowBytes*3/4, windowBytes)
-}
-
-// noteCredit follows a Credit. A consumer that has written half its window before the queue has answered is faster than that.
-func (c *Consumer) noteCredit() {
-	s := c.session
-	if c.creditedAfter != s.applied {
-		c.creditedBytes, c.creditedAfter = 0, s.applied
-	}
-	if c.creditedBytes += c.passedBytes; c.creditedBytes >= queue.WindowBytes/2 {
-		s.starvedUntil = s.client.loop.Now() + retryAfter
-	}
-}

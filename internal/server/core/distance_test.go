@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session"
 )
 
 // uneven is a node whose clients send many messages to one queue, and 2,000 a second through 200 other channels. The cluster has room for all of them.
@@ -67,6 +70,9 @@ func TestABusyQueueGetsItsRateOverLongRoundTrips(t *testing.T) {
 	if u.offer(3*time.Second, roundTrip); u.behind() > 150*time.Millisecond || u.via.Sessions.IsOverloaded() {
 		t.Errorf("the busy queue is %v behind", u.behind())
 	}
+	if counted := u.via.Sessions.Stats().Overloaded; counted < time.Second || counted > 4*time.Second {
+		t.Errorf("the overload is counted as %v", counted)
+	}
 }
 
 // The node's loop lags, and stands still for a seventh of the time, as on a host that withholds its processors.
@@ -100,5 +106,41 @@ func TestANodeThatStandsStillNowAndThenDoesNotThrottleItself(t *testing.T) {
 	}
 	if u.behind() > 500*time.Millisecond {
 		t.Errorf("the busy queue is %v behind", u.behind())
+	}
+}
+
+// farWorker reads each delivery at once, and its ack arrives a round trip later.
+type farWorker struct {
+	*client
+	roundTrip time.Duration
+	count     int
+}
+
+func (w *farWorker) Deliver(d session.Delivery) {
+	w.count, d.Payload = w.count+1, nil
+	w.node.loop.Post(d.Passed)
+	w.node.loop.After(w.roundTrip, func() { d.Settle(queue.Ack) })
+}
+
+// A credit takes two round trips, in which the queue gets more than a narrow window.
+func TestABusyQueuesConsumerKeepsUpOverLongRoundTrips(t *testing.T) {
+	const roundTrip = 40 * time.Millisecond
+	r := newRig(t, 1, 6, func(c *Config) { c.SegmentBytes = 16 << 20 })
+	q := r.declare(r.nodes[0], "q")
+	r.converge(r.nodes[0])
+	_, without := r.holders(q.Group)
+	p, w := &channel{client: r.client(without[0], q)}, &farWorker{client: r.client(without[1], q), roundTrip: roundTrip}
+	call(r, w.node, func(done func(bool, error)) {
+		w.queue.Consume(session.ConsumeOptions{Prefetch: 4096}, w, func(err error) { done(true, err) })
+	})
+	r.net.Delay = func(_, _ string) time.Duration { return roundTrip / 2 }
+	for range 3000 {
+		for range 18 {
+			p.send(1500)
+		}
+		r.RunFor(time.Millisecond)
+	}
+	if behind := len(p.sentAt) - w.count; behind > 3000 {
+		t.Errorf("the consumer is %d messages behind", behind)
 	}
 }

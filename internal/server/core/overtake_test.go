@@ -40,3 +40,28 @@ func TestAConsumerIsServedWhilePublishersOnItsNodeHaveABacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestAConsumerOfLargeMessagesKeepsUpWithTheirPublishers(t *testing.T) {
+	raceLargeMessages(t, 0)
+}
+
+func TestAConsumerOfLargeMessagesKeepsUpWithPublishersOnAnotherNode(t *testing.T) {
+	raceLargeMessages(t, 1)
+}
+
+func raceLargeMessages(t *testing.T, publishersNode int) {
+	const messages = 640
+	r := newRig(t, 1, 3)
+	r.keepBacklogsInTheLog()
+	q := r.declare(r.nodes[0], "q")
+	c, p := r.client(r.nodes[0], q), r.client(r.nodes[publishersNode], q)
+	call(r, c.node, func(done func(bool, error)) {
+		c.queue.Consume(session.ConsumeOptions{}, promptReader{c}, func(err error) { done(true, err) })
+	})
+	for range messages {
+		p.send(strings.Repeat("x", 100<<10))
+	}
+	if r.must(p.fate(messages)); len(c.got) < messages*3/4 {
+		t.Errorf("the consumer had %d of %d messages when the last was confirmed", len(c.got), messages)
+	}
+}

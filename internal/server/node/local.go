@@ -163,6 +163,7 @@ func (n local) Measure(ctx context.Context) (list []admin.Measurement, err error
 var notAdded = map[string]func(a, b float64) float64{
 	"background_level": math.Min, "scrub_finished_timestamp_seconds": math.Min, "disk_free_bytes": math.Min, "disk_size_bytes": math.Max,
 	"log_last_sync_seconds": math.Max, "memory_limit_bytes": math.Max, "secrets_accepted": math.Max, "cut_off": math.Max,
+	"overload_seconds_total": math.Max,
 }
 
 func (n local) measure(ctx context.Context) ([]admin.Measurement, error) {
@@ -186,6 +187,7 @@ func (n local) measure(ctx context.Context) ([]admin.Measurement, error) {
 		add("slow_deliveries_flagged_total", "First deliveries flagged because their client was slow while memory was short.", float64(clients.FlaggedSlow))
 		add("messages_confirmed_total", "Publishes that a queue saved.", float64(sessions.Confirmed))
 		add("messages_nacked_total", "Publishes not known to be saved.", float64(sessions.Nacked))
+		add("overload_seconds_total", "Time in which publishes were held back, because the cluster was slow to confirm them.", sessions.Overloaded.Seconds())
 		add("unconfirmed_bytes", "Size of the publishes that wait for an answer.", float64(sessions.PendingBytes))
 
 		add("groups", "Raft groups with a copy here.", float64(c.Raft.Copies()))

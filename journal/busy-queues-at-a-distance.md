@@ -1,0 +1,45 @@
+# The busiest queues at a distance
+
+**Problem.** [At full size](where-the-time-goes.md#after-the-metadatas-inbox) the busiest queue had 18,000 messages of 1 KiB a second, and one consumer with a prefetch of 4,096. Its deliveries fell 30 s behind.
+The clients' p99 for a confirm was 1.7 s, where the nodes' own was 254 ms.
+
+## Each window's limit
+
+A confirm takes two round trips between nodes, and up to one more in which its request waits for an entry. Call that a *pass*. It was about 70 ms at the median, and 254 at p99.
+
+| window | size | comes back after | messages a second, at a pass of 70; 120; 250 ms |
+|---|---|---|---|
+| **a consumer's credit** | 2 MiB at 1,152 B each, less up to 512 KiB that waits to be given back | a pass | **23,000; 13,000; 6,400** |
+| the same, once it is wide | 8 MiB | a pass | 101,000; 59,000; 28,000 |
+| its prefetch | 4,096, less up to 1,024 acks that wait | a pass and the client's round trip | 36,000; 21,000; 10,000 |
+| a session | 8 MiB | a pass | 112,000; 66,000; 31,000 |
+| Raft | 8 MiB, or 128 entries | one round trip | over twice that |
+| a disk's offer | 40 MB there | two round trips | over four times that |
+| a connection, while the door is narrow | 4 MiB, at about 1,300 B each | a pass | 46,000; 27,000; 13,000 |
+| the door, at its narrowest | 1.1 MiB, at 1,550 B each | a pass | **11,000; 6,300; 3,000** |
+
+[The earlier count](the-door-at-a-distance.md) had looked only at the publisher's side. The consumer's credit is the smallest window that is always in force.
+
+## The consumer's window
+
+Six processes with 50 ms between them showed it at once: 18,016 confirms a second, and 10,364 deliveries.
+
+| option | verdict |
+|---|---|
+| 8 MiB for every consumer | Each that does not read would hold four times as much, and a node would be crowded by eight of them, at 1 GiB. |
+| The gateway gives credit in advance | It needs no new version. But the queue forgets credit beyond a full window, so the gateway could not know what it has lent. |
+| A size that follows the rate, as in TCP | It needs a field, and rules against flapping. Two sizes need one bit. |
+| Widen only if the answer took over 20 ms | That would have left quick networks as they were, and with them [an open bug](bugs/large-publishes-outrun-consumers.md). |
+| **Each Credit says whether the window is wide** | Chosen. The gateway watches one Credit at a time. If the consumer has written 1 MiB by its answer, it is fast. A fence or a new epoch needs no care, since the next Credit says it again. |
+
+It replaces the rule that slowed large publishes for the sake of their own node's consumers, and it closes that bug. The same six processes then delivered 18,003 a second, with a p99 of 177 ms in place of 6,160.
+
+These are deliveries a second in simulated time, from the third second to the fifth, with 18,000 offered. Each delay varies by half, and the client is as far away as the nodes are from each other.
+
+| round trip, ms | 20 | 40 | 60 | 80 | 120 |
+|---|---|---|---|---|---|
+| before | 18,090 | 12,775 | 9,424 | 7,296 | 5,100 |
+| now | 18,048 | 17,904 | 13,430, and 18,091 once the door has opened | 12,758 | 8,955, and then 10,331 |
+| the prefetch's limit, at three round trips | 68,000 | 34,000 | 22,800 | 17,100 | 11,400 |
+
+So beyond 60 ms it is the client's own prefetch that binds.

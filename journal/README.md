@@ -128,6 +128,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [one-rate-for-bytes](one-rate-for-bytes.md) | a drain's bytes are paced for the whole cluster, and not at all when it is idle |
 | [bytes-off-the-confirm-path](bytes-off-the-confirm-path.md) | blocks travel as they lie, from the leaver, and neither end of a transfer leads; the raw copy gets a fair twin |
 | [pace-of-backlogs](pace-of-backlogs.md) | bulk work yields its core, and the rate rises from its floor; what bounds a backlog's move |
+| [half-dead-table](half-dead-table.md) | the four targets for a half-dead machine, with faults drawn at random; what is missed, and why |
 | [a-hung-target](a-hung-target.md) | a target is given up when it is mute and others answer; a leader that blames a target hands over |
 | [what-the-system-knows](what-the-system-knows.md) | quotas and stops are asked of the system; shared stalls, hung loads, and drains beside slow disks |
 | [small-backlogs](small-backlogs.md) | seats keep their own cold files, and a queue at rest spills sooner |

@@ -82,7 +82,7 @@ the drain had ended before the old segment was deleted. The log's wait for the n
 
 - If the only possible target is [always over 3 s behind](bugs/stale-copy-is-promoted.md), the drain of a busy queue waits for it to be mended.
 - **A bystander whose link is capped at 64 KiB/s took 11.3 s in one seed of nine,** and 5.1 s at most in the others. That seed took 2.6 s at `3ab8743b`, and 11.3 s just before this work, so another change in between has moved it.
-  The link carries the node's usual load, so it is not named, and it leads a queue whose new copy cannot catch up through it. Its leaders were taken over 8 s into the drain. Only the sweep plays that seed, and it fails there.
+  The link carries the node's usual load, so it is not named, and it leads a queue whose new copy cannot catch up through it. Its leaders were taken over 8 s into the drain. [It has since been traced and mended.](a-hung-target.md#a-leader-that-blames-the-wrong-end)
 - A voter whose syncs take seconds sets the pace of a queue that has lost another copy.
 - Stops and quotas are measured only on Linux. A quota that all nodes share is never a fault.
 - The flag for a hung load, and the two figures in a peer's answer, do not wait for cluster version 6. v0.6.0 skips both, and nothing stores them.

@@ -43,6 +43,9 @@ A mute target is avoided like a sick one, until the moves have ended, so it is g
 | Mute targets | On eight simulated nodes with round trips of 200 ms, the share has left within 2.2 s, where it had not begun to. On 56 with the slower links the target was found after 1.2 s, but the plan waited for the first one's commit until 1.75, and the drain took 5.4 s against 5.7. |
 | A reason that names a replaced target is dropped | Status stops naming the node with the plan's commit. Those queues also no longer count as unable to move, which could have taken them out of their placement groups. |
 
+In one later run on real machines (`824eba2a`), the drain's progress showed no queue as blocked, and the warning lasted from 2.2 to 2.8 s. The detector came first there, after 1.1 s, and only 104 placements were made again.
+So **no real run has yet shown a target found mute.** That drain took 11.4 s, with a leader of the metadata from which its host withheld 61%.
+
 ## A leader that blames the wrong end
 
 [One seed](what-the-system-knows.md#what-is-left) had a bystander on a link of 64 KiB/s hold up a drain for 11.3 s, and for 9.8 s when I traced it.

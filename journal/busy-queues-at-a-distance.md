@@ -43,3 +43,29 @@ These are deliveries a second in simulated time, from the third second to the fi
 | the prefetch's limit, at three round trips | 68,000 | 34,000 | 22,800 | 17,100 | 11,400 |
 
 So beyond 60 ms it is the client's own prefetch that binds.
+
+## The publishers waited at the door
+
+In the same simulated scene, the busy publisher fell 1.2 to 2.6 s behind at round trips of 60 ms and more. A trace showed the door: it had narrowed to its least width, and took 2 s more to learn that this did not help.
+Its width is the rate of answers times its target. So while confirms take longer than that target for any reason, each round lets in less than the last.
+The publisher's connection is then read only 4 MiB ahead, and the rest waits in its socket, where the node's own p99 does not see it.
+
+The full-size run did not record its doors, so that this caused its 1.7 s is inferred. `drover_overload_seconds_total` now records them.
+
+These are from the model of `width_test.go`, with a cluster that has room for four times the demand. Every 10 s the pass is slow for a spell, and it always varies by 30%. The figures are the p90 and the most of the wait at the door, in ms.
+
+| pass; in a spell; its length | before | a floor of what was inside while the door was open | **one and a half times that** | [a floor of the earlier rate](busy-queues-at-a-distance-habit.patch) |
+|---|---|---|---|---|
+| 70 ms; 250 ms; 1 s | 428; 2,332 | 99; 881 | 0; 438 | 1,040; 3,124 |
+| 70; 250; 3 s | 1,127; 2,272 | 685; 1,641 | 458; 1,213 | 2,495; 5,205 |
+| 70; 400; 2 s | 1,276; 2,087 | 950; 1,614 | 563; 1,225 | 577; 2,331 |
+| 35; 150; 2 s | 410; 1,329 | 383; 1,244 | 319; 1,134 | 46; 327 |
+| 120; 400; 2 s | 3,399; 6,138 | 1,062; 3,370 | 394; 1,143 | 5,526; 7,842 |
+| *the price:* the slowest pass in the fourth second of a sudden overload | 41 | 41 | 41 | 154 |
+| in the fourth after the capacity has fallen to a fifth | 42 | 42 | 63 | 362 |
+| in the eighth of an overload that crept up | 100 | 100 | 165 | 100 |
+
+I expected the last design to win, since it keeps the whole rate through a spell. But a door that is never nearly empty learns no baseline, and so stayed narrow afterwards.
+
+**What is left.** A spell of 2 s still puts the busiest publishers over 1 s behind. The door cannot tell it from overload without trying a narrower width.
+To leave the door open while the answers keep their earlier rate might avoid that. It was not built, since a closed loop of clients on a cluster that has lost capacity looks much the same.

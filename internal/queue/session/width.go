@@ -55,7 +55,7 @@ func (w *width) adjust(now, loopLag, linkLag time.Duration, isBehind bool) {
 	in := &w.inside
 	in.endPeriod(now)
 	w.loopLag += (loopLag - w.loopLag) / 4
-	w.baseline.note(in.lastTaken, in.held-in.express.held <= 2*widthMin, w.isNarrow)
+	w.baseline.note(in, w.isNarrow)
 	in.slowAfter = 2 * max(insideTarget, w.baseline.target())
 
 	isOverloaded := max(loopLag, linkLag) >= busyLag && in.isSlow && in.held > widthMin
@@ -67,7 +67,7 @@ func (w *width) adjust(now, loopLag, linkLag time.Duration, isBehind bool) {
 	}
 	// A message also waits for this node's loop, before the door and after its confirm. That leaves less for the inside.
 	target := max(insideTarget-w.loopLag/2, insideTarget/2, w.baseline.target())
-	w.limit = max(int64(in.perSecond*target.Seconds())+widthBonus, w.limit/2, widthMin)
+	w.limit = max(int64(in.perSecond*target.Seconds())+widthBonus, w.limit/2, w.baseline.carried, widthMin)
 }
 
 // A baseline is the time inside that this node's own messages do not cause: that of slow disks, of distance, or of machines
@@ -78,6 +78,9 @@ type baseline struct {
 	// isGuess says that it was found behind a narrow door, and so may be other nodes' load. It is then given up
 	// before those nodes find a baseline of their own in this one's load, and all outbid each other.
 	isGuess bool
+	// carried is the width that fitted the traffic when the door was last open. If so little takes longer now, the cause is elsewhere,
+	// so the door always lets it in. It wears off behind a narrow door, since the cluster may have lost some of its capacity.
+	carried int64
 	// These describe the present round of baselinePeriods.
 	times             [baselinePeriods]time.Duration
 	periods, unloaded int
@@ -88,11 +91,11 @@ const baselinePeriods = int(time.Second / doorPeriod)
 // target leaves room to grow. A door that aimed at less than the baseline would narrow until it let in next to nothing.
 func (b *baseline) target() time.Duration { return b.taken * 3 / 2 }
 
-// note takes the time inside of one period. isUnloaded says that little was inside.
-func (b *baseline) note(taken time.Duration, isUnloaded, isNarrow bool) {
-	b.times[b.periods] = taken
+// note follows each period.
+func (b *baseline) note(in *inside, isNarrow bool) {
+	b.times[b.periods] = in.lastTaken
 	b.periods++
-	if isUnloaded {
+	if held := in.held - in.express.held; held <= 2*widthMin || isNarrow && held <= b.carried*5/4 {
 		b.unloaded++
 	}
 	if b.periods < baselinePeriods {
@@ -112,6 +115,11 @@ func (b *baseline) note(taken time.Duration, isUnloaded, isNarrow bool) {
 		b.taken /= 2
 	case isDoubtful:
 		b.taken -= b.taken / 10
+	}
+	if isNarrow {
+		b.carried -= b.carried / 10
+	} else {
+		b.carried = int64(in.perSecond * b.target().Seconds())
 	}
 	b.periods, b.unloaded = 0, 0
 }

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -95,6 +96,28 @@ func TestTheDoorOpensAgainOnADistantCluster(t *testing.T) {
 				t.Errorf("at %v, known beforehand: %v, %d messages wait", delay, knewTheDelay, p.waiting)
 			}
 		}
+	}
+}
+
+// The cluster has room for four times the demand. For one second in ten, its network is slow.
+func TestASlowSpellOnADistantClusterPutsNobodyFarBehind(t *testing.T) {
+	const demand, step = 5000, 100 * time.Millisecond
+	p, random := newPipe(20_000, demand, 70*time.Millisecond, 5*time.Millisecond), rand.New(rand.NewPCG(1, 2))
+	p.run(5 * time.Second)
+	mostWaiting, hasNarrowed := 0, false
+	for elapsed := time.Duration(0); elapsed < 200*time.Second; elapsed += step {
+		usual := 70 * time.Millisecond
+		if elapsed%(10*time.Second) < time.Second {
+			usual = 250 * time.Millisecond
+		}
+		if elapsed%(5*step) == 0 {
+			p.delay = time.Duration(float64(usual) * (0.7 + 0.6*random.Float64()))
+		}
+		p.run(step)
+		mostWaiting, hasNarrowed = max(mostWaiting, p.waiting), hasNarrowed || p.width.isNarrow
+	}
+	if !hasNarrowed || mostWaiting > demand*3/4 {
+		t.Errorf("%d messages waited, and the door has narrowed: %v", mostWaiting, hasNarrowed)
 	}
 }
 

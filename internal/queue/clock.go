@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
@@ -44,9 +45,13 @@ func (c Clock) append(b []byte) []byte {
 	return b
 }
 
+// usualReadingsMax allows for a queue of five copies that is being moved.
+const usualReadingsMax = 8
+
 func readClock(r *wire.Reader) Clock {
 	c := Clock{Term: r.Uint(), WallAheadMillis: r.Int(), Corroborated: r.Bool(), LeaseMillis: r.Int()}
-	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+	n := r.Count()
+	for c.Readings = slices.Grow(c.Readings, min(n, usualReadingsMax)); n > 0 && r.Err() == nil; n-- {
 		c.Readings = append(c.Readings, Reading{ident.Node(r.Fixed()), r.Int(), r.Uint(), r.Int()})
 	}
 	return c

@@ -28,7 +28,7 @@ func (l *leader) stamp() {
 	c, isNews := l.newStamp()
 	c.LeaseMillis = l.nextLeaseMillis()
 	if isNews || c.LeaseMillis != l.stamped.LeaseMillis {
-		c.Readings = slices.Collect(l.clock.readings(l.clock.nowMillis()))
+		c.Readings = slices.AppendSeq(make([]queue.Reading, 0, len(l.clock.heard)+1), l.clock.readings(l.clock.nowMillis()))
 		l.stamped = c
 		l.log.addFirst(queue.Op{Kind: queue.SetClock, Clock: c})
 	}

@@ -66,7 +66,8 @@ func (im image) encode() []byte {
 
 // head encodes all that comes before the manifest.
 func (im image) head() []byte {
-	b := append(make([]byte, 0, 128), imageVersion)
+	const usualBytes = 160 // of all but the mark and the label
+	b := append(make([]byte, 0, usualBytes+len(im.mark)+len(im.label.VHost)+len(im.label.Name)+len(im.label.Declaration)), imageVersion)
 	if len(im.mark) > 0 {
 		b = wire.Bytes(append(b[:0], markedImageVersion), im.mark)
 	}

@@ -199,7 +199,7 @@ func (r *recovery) readSegment(s *segment) error {
 
 // readListedAgain reads by itself each catalogued record that touches an unreadable block, as the running log would.
 func (r *recovery) readListedAgain(s *segment, u unread) {
-	file, _ := s.readCatalog()
+	file, _ := s.readCatalog(nil)
 	catalog := parseCatalog(file, s.salt)
 	for _, offset := range slices.Sorted(maps.Keys(catalog)) {
 		batch, _ := catalog.summary(offset)
@@ -257,7 +257,7 @@ func (r *recovery) load(s *segment) (u unread, err error) {
 
 func (r *recovery) replaySegment(s *segment) error {
 	// A catalog may have gaps after any crash, and what it lacks is added again.
-	catalog, err := s.readCatalog()
+	catalog, err := s.readCatalog(nil)
 	if !errors.Is(err, fs.ErrNotExist) {
 		r.fault(s, err)
 	}

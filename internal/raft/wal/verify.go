@@ -16,6 +16,7 @@ type Cursor struct {
 	// listing is the catalog of segment, which should cover it up to catalogued.
 	listing    listing
 	catalogued int
+	catalog    []byte // which listing refers to
 	buffer     []byte // for each read
 }
 
@@ -102,7 +103,8 @@ func (v *verification) begin() error {
 	if !slices.Equal(header, encodeSegmentHeader(formatVersion, s.number, s.salt)) {
 		return corrupt("segment %d has a damaged header", s.number)
 	}
-	catalog, err := s.readCatalog()
+	catalog, err := s.readCatalog(v.cursor.catalog)
+	v.cursor.catalog = catalog
 	v.cursor.listing, v.cursor.catalogued, v.bytes = parseCatalog(catalog, s.salt), v.catalogued, len(catalog)
 	if errors.Is(err, fs.ErrNotExist) || isEnvironmental(err) {
 		return nil

@@ -41,6 +41,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [backup-cannot-read-unused-queues](backup-cannot-read-unused-queues.md) | A backup could not read queues that were born idle and never used |
+| [roll-calls-a-starting-node-down](roll-calls-a-starting-node-down.md) | `drover roll` said that a node went down while its cells were still starting |
 | [returned-leaver-is-drained-before-it-has-erased](returned-leaver-is-drained-before-it-has-erased.md) | A leaver that returns shows as drained before it has erased its messages |
 | [new-metadata-leaders-stall-after-a-large-blackout](new-metadata-leaders-stall-after-a-large-blackout.md) | After a blackout of a million queues, each new leader of the metadata stalls and is deposed |
 | [will-follows-a-disconnect](will-follows-a-disconnect.md) | An MQTT will is sent after a DISCONNECT, if the device's next node has just been cut off |

@@ -157,3 +157,26 @@ func TestQuestionsAboutUnreportedQueuesLeaveNoTracks(t *testing.T) {
 		t.Errorf("the questions have made %d tracks", made)
 	}
 }
+
+// If the leader changes after a blackout, each node knows the few groups that the last one had sent.
+func TestNodesThatAreStillStartingGetTheirGroupsQuicklyFromASecondLeader(t *testing.T) {
+	turns := func(knownGroups int, isRejoining bool) (count int) {
+		d := newDesk(t)
+		d.placements = 400
+		d.declare(20_000)
+		d.lead()
+		tr := d.m.leader.tracker
+		for _, id := range d.nodes {
+			_, summaries := d.held(id)
+			first := protocol.Reports{First: true, Summaries: summaries[:knownGroups], Vitals: meta.Vitals{Rejoining: isRejoining}}
+			tr.onReports(tr.roster.nodes[id], &first, tr.loop.Now())
+		}
+		for ; len(tr.owedNodes) > 0; count++ {
+			tr.sendMembersPart()
+		}
+		return count
+	}
+	if first, second, serving := turns(0, true), turns(1, true), turns(1, false); second > first || serving < startingFactor*first {
+		t.Errorf("the first leader takes %d turns and the second %d. Nodes that serve clients take %d", first, second, serving)
+	}
+}

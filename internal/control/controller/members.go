@@ -16,7 +16,7 @@ const (
 	// membersPerTurn take about two milliseconds to pack. membersPause leaves the loop to others.
 	membersPerTurn = 1536
 	membersPause   = 500 * time.Microsecond
-	// A node that knows of no group gets them startingFactor times as fast. It serves no queue without them, so no client feels that.
+	// A node that has just started gets them startingFactor times as fast. It serves no queue without them, so no client feels that.
 	startingFactor = 4
 )
 
@@ -48,7 +48,7 @@ func (tr *tracker) onSummaries(n *node, summaries []protocol.GroupSummary, all b
 			}
 		}
 	}
-	n.knowsNoGroup = len(summaries) == 0 && len(n.owed) > 0
+	n.isStarting = len(n.owed) > 0 && (len(summaries) == 0 || n.vitals.Rejoining) // An earlier leader may have sent it some.
 }
 
 func (tr *tracker) oweMembers(n *node, group ident.Group) {
@@ -70,12 +70,12 @@ func (tr *tracker) sendMembersPart() {
 		tr.owedNodes = tr.owedNodes[1:]
 		if len(n.owed) > 0 { // A new subscription starts with none.
 			cost := tr.sendMembers(n, n.owed[0])
-			if n.knowsNoGroup {
+			if n.isStarting {
 				cost /= startingFactor
 			}
 			left, n.owed, tr.owedNodes = left-cost, n.owed[1:], append(tr.owedNodes, n)
 		}
-		n.knowsNoGroup = n.knowsNoGroup && len(n.owed) > 0
+		n.isStarting = n.isStarting && len(n.owed) > 0
 	}
 	if len(tr.owedNodes) > 0 {
 		tr.membersTimer = tr.after(membersPause, tr.sendMembersPart)
@@ -100,11 +100,11 @@ func (tr *tracker) sendMembers(n *node, id ident.Group) int {
 // After a blackout all its holders wait, and to pack it is most of the cost.
 func (tr *tracker) takeFellowStarters(n *node, id ident.Group) (fellows []*node) {
 	known := tr.groups.Get(id)
-	if !n.knowsNoGroup || known == nil {
+	if !n.isStarting || known == nil {
 		return nil
 	}
 	for _, other := range tr.owedNodes {
-		if other == n || !other.knowsNoGroup || !known.record.IsHeldBy(other.ID) {
+		if other == n || !other.isStarting || !known.record.IsHeldBy(other.ID) {
 			continue
 		}
 		if i := slices.Index(other.owed, id); i >= 0 {

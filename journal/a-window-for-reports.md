@@ -25,9 +25,39 @@ While the window is full, changed groups stay in the node's set, where repeats c
 | Drop batches past the bound, and have the node subscribe again | Its full report would add to the flood. |
 | The leader tells a node to pause | A pause comes late, when the links are full already. A window needs no such message to arrive. |
 
+**Result.** These are single runs on 56 machines, each on other hosts, at 100,000 messages a second. The last had the scratch build's profiler, and hosts that withheld up to 62% of a node's CPU.
+
+| | `dfbe1503` | heartbeats in breaks, patient leases | the window too (`824eba2a`) |
+|---|---|---|---|
+| nacks | 697,000 | not counted | **0** |
+| connections that nodes closed | 22,000 | not counted | none in the logs |
+| the oldest event at the leader had waited | over 8 s | over 26 s | 0.13 s |
+| leaders of the metadata | 7 | 8, and no end | 3. Two handed over since their links were slow |
+| the longest stall of a queue | 95 s | over 120 s | 34 s |
+
+**The target of 5 s is missed.** The clients' run ended at about that time, so 34 s may be too low. By the leader's own count, the last idle queue had a leader 44 s after the start. The time went to these:
+
+| | seconds | what bounds it |
+|---|---|---|
+| All five voters read their logs and restore the catalog | 7.7 | A voter reads about 1 GB from a cold disk in 2.5 to 4 s, and restores for 2 s. This alone is beyond the target. |
+| The first two leaders, on hosts that withheld over a quarter of their CPU, find their links slow | 5.0 | The verdict on health, which was right. |
+| The third sends the members of all groups | 19 | A flaw, since mended: the nodes knew a few groups by then, and so no longer counted as starting. They got a quarter of the rate, and each group was packed three times. |
+| The leader takes the remaining reports | 12 | Clients do not wait for this. |
+
+With that flaw mended, a test's leader needs 5 turns for the members where it needed 48. **That has had no run on real machines.** By computation it leaves 3 to 5 s for the members, and the 200,000 lookups take 6 s at the measured 35,000 a second.
+So about 15 s is the floor of this design on such machines. To reach 5 s, nodes would have to store their groups' records and their clients' lookups, and serve before the metadata has a leader.
+
 **Wrong guesses.**
 
 - Leases on large exchanges, questions about where a queue is, and requests for the status. Each could flood, and each is bounded now, but none was this.
 - [Heartbeats in the breaks of a long turn](bugs/new-metadata-leaders-stall-after-a-large-blackout.md#fix), by themselves, made it **worse**. A term then lasted 13 to 21 s and not 5 to 10, so the flood had longer to pile up, and the cluster had not recovered after two minutes.
   Before, it had recovered after 95 s. That run also wrote traces. Keeping a leader helps only if it can catch up.
 - A node's full report began and ended with a pass over all 18,000 placement groups. For 282 nodes that was 2.0 s of a new leader's loop in a benchmark, and is now 0.3 s. It was a tenth of the leader's profile.
+
+## What else was looked at
+
+- **A listing.** 41 clients listed a million queues at once in these runs, and the leader kept its term. It had 10 GiB resident meanwhile. Its turns do not grow with the list, and the cause of [the two earlier times](births.md#wrong-guesses-and-finds) is still not known.
+- **The status** took two passes over the classes of all placement groups, which was 1.1 s of the leader's loop in a drain of 10 s. It now visits only the groups in trouble. That was not timed again.
+- **The status of a new leader is still silent** until the nodes have reported, as when the old leader was a leaver. That is no simple flaw: until then its sums would leave queues out, and it would know of no warning.
+  An answer sooner needs every reader of the status to understand a partial one.
+- **Imports.** A profile of 400,000 queues on three nodes was as flat as before: applying takes a fifth of all CPU, and nothing in it over a quarter of that. Nothing cheap was found, and neither imports nor declares were changed.

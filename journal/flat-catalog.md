@@ -105,3 +105,7 @@ This is **one run,** on the crowded development machine, in CPU time of the work
 
 So memory and the loop's turns would allow it. **The snapshot stops it first,** since a new voter gets that in one frame. Next come the 18 s in which a new leader answers no status, and the lists that read every queue.
 Both bounds therefore stay.
+
+A later try used real processes: twelve nodes on one 32-core machine, with both bounds lifted and a memory limit of 96 GiB, imported ten million queues without bindings. It is one run, and we stopped it after 200 s.
+The lab took about 70 s to write the file. The importing node then read and checked it for about 100 s before the first queue, and the largest node grew to 14 GB. By one node's count of copies, queues then came at about 24,000 a second, which would have taken seven minutes more.
+There was no error and no change of leader up to there, at about half a million queues. So the try shows only that one file of that size is slow, and says nothing about serving them.

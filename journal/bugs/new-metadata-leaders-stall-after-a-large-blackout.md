@@ -12,20 +12,24 @@ The metadata had nine leaders in 47 s. The loop of at least five took a single t
 
 A turn takes every message that has arrived, and the leader's heartbeats wait for its end. So any flood that the leader cannot keep up with makes each turn longer than the last.
 
-The likeliest flood is of questions about where a queue is. Each session without a leader asks once a second, and gives up after a second.
+The flood was of reports. Copies without their records asked for them by reporting, faster than the leader could take that, and so kept it from sending them. [A window for reports](../a-window-for-reports.md) has the evidence.
+
+The flood that we first blamed was of questions about where a queue is. Each session without a leader asks once a second, and gives up after a second.
 The window of requests did not hold those back: each call that timed out passed its place to the next, which was sent although it had timed out too.
 In a simulation, 80,000 such questions all reached the leader through a window of 1,024. Nine nodes with 60,000 queues in use showed it in the leader's stacks, during waits of up to 1.9 s.
 
 ## Fix
 
-In part. **The blackout has not been repeated at full size.** Those nine nodes shared four cores with the lab and other tests, and had not recovered when they were stopped, before the changes or after them.
+[Nodes now wait for receipts for their reports.](../a-window-for-reports.md) At full size the next blackout had no nack, and no leader fell behind by more than 0.13 s. **Queues still took over 30 s to confirm,** where the target is 5.
+
+The changes in the table came first, and did not cure it. Those nine nodes shared four cores with the lab and other tests, and had not recovered when they were stopped, before the changes or after them.
 With the changes their leader's loop still fell up to 1.7 s behind in the first 45 s, and 4.3 s later on. So that run shows no gain.
 
 | work | cost, by count | bound |
 |---|---|---|
 | Questions about where a queue is | one a second for each session | One that has timed out is not sent. While the window is full, the node's own record answers. |
 | Requests for the status wait 3 s for a new leader, and were then answered one by one. | 35 to 90 ms each, with 200,000 queues that clients look for | They share one status, and statuses take a fifth of the loop at most. |
-| A node's first report takes a pass over all placement groups, but counted only as its bytes. | 6 to 11 ms for each of 280 cells | The pass counts. |
+| A node's first report takes a pass over all placement groups, but counted only as its bytes. | 6 to 11 ms for each of 280 cells | It now visits only the node's own. |
 | Each lease on an exchange with many bindings encoded a MiB, and one entry released them all. | 4 ms for each cell and exchange | Pages are encoded once, and a few are sent in a turn. |
 
 The last was the first guess, and a wrong one: that run's clients did not use those exchanges.
@@ -47,3 +51,4 @@ With timers on time, they would have judged silent peers, let a consumer overtak
 `net/peer`: `TestANodeThatSaysThatItIsBehindIsAwaitedAndDoesNotBlameItsDisk`. `control/controller`: `TestALookupAndALeaseOutlastMetadataThatIsSlowButNotGone` and `TestQuestionsAboutUnreportedQueuesLeaveNoTracks`.
 
 `control/controller`: `TestQuestionsThatTimeOutDoNotGetPastTheWindow`, `TestAllWhoWaitForANewLeadersStatusShareOne` and `TestAFloodOfLeasesOnALargeExchangeIsGrantedOverManyTurns` failed without their bounds. The third row has no test.
+`TestANodeThatKeepsChangingWaitsForTheLeaderAndThenReportsTheLatest`, `TestReportsYieldToWorkThatClientsWaitFor` and `TestNodesThatAreStillStartingGetTheirGroupsQuicklyFromASecondLeader` are for the window.

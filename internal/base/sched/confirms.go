@@ -43,10 +43,14 @@ func (c *confirms) since(mark *Delays) (mean time.Duration, count uint64) {
 // learn takes the rest period that has ended as a usual one.
 func (c *confirms) learn() {
 	if mean, count := c.since(&c.learnt); count > 0 {
-		c.usual = medianWith(&c.means, mean)
-		c.tail.learn()
-		c.tail.micros.Reset()
+		c.take(mean)
 	}
+}
+
+func (c *confirms) take(mean time.Duration) {
+	c.usual = medianWith(&c.means, mean)
+	c.tail.learn()
+	c.tail.micros.Reset()
 }
 
 // skip passes over it, unless nothing else is known.
@@ -58,12 +62,11 @@ func (c *confirms) skip() {
 	c.tail.micros.Reset()
 }
 
-// relearn takes it as the only usual one. Its mean is too low if most confirms were clipped.
+// relearn takes it as a usual one, and forgets all but the last two, so that a second like it decides. Its mean is too low if most confirms were clipped.
 func (c *confirms) relearn() {
-	median := c.tail.quantile(50)
-	c.means, c.tail.p99s = nil, nil
-	if c.learn(); median > c.usual {
-		c.means, c.usual = []time.Duration{median}, median
+	if mean, count := c.since(&c.learnt); count > 0 {
+		c.means, c.tail.p99s = lastOf(c.means, 2), lastOf(c.tail.p99s, 2)
+		c.take(max(mean, c.tail.quantile(50)))
 	}
 }
 
@@ -74,5 +77,6 @@ func (c *confirms) tally() Tally {
 	if c.tail.late = 0; count == 0 || c.usual == 0 {
 		return Tally{}
 	}
-	return Tally{Confirms: count, Late: late, Excess: float64(count) * float64(mean-c.usual) / c.scale()}
+	part := func(d time.Duration) float64 { return float64(count) * float64(d-c.usual) / c.scale() }
+	return Tally{Confirms: count, Late: late, Excess: part(mean), Spread: max(part(c.tail.usual), 0)}
 }

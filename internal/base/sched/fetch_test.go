@@ -10,7 +10,6 @@ import (
 // newFetchingFleet has nodes whose pieces are fetches, each of a step's cost.
 func newFetchingFleet(p Pace, nodes int, bearable float64) *fleet {
 	f := newFleet(p, nodes, bearable)
-	f.tolerated = Balanced.terms().tolerance
 	for i, m := range f.moves {
 		w := &work{n: m.n, piece: Steps(1)}
 		w.Lane, f.moves[i] = m.n.AddFetches(unbounded{w}), w

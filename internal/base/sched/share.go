@@ -58,8 +58,10 @@ type Tally struct {
 	// Excess is the sum, over so many Confirms, of the part of its usual time by which each was slower.
 	Confirms uint64  `cbor:"4,keyasint,omitempty"`
 	Excess   float64 `cbor:"5,keyasint,omitempty"`
-	// Late counts those that were far slower than the usual tail. It needs version.Sixth.
-	Late uint64 `cbor:"6,keyasint,omitempty"`
+	// Late counts those that were far slower than the usual tail. Spread is the sum, over
+	// the Confirms, of the part by which that tail exceeds the usual time. Both need version.Sixth.
+	Late   uint64  `cbor:"6,keyasint,omitempty"`
+	Spread float64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Claim counts the nodes whose work of one kind waits only for its rate. Rate and Backlog are theirs.
@@ -76,7 +78,7 @@ func (t Tally) Plus(o Tally) Tally {
 	for k, c := range t.Claims {
 		t.Claims[k] = Claim{c.Nodes + o.Claims[k].Nodes, c.Rate + o.Claims[k].Rate, c.Backlog + o.Claims[k].Backlog, c.Floor + o.Claims[k].Floor}
 	}
-	return Tally{t.Claims, t.Members + o.Members, t.Serving + o.Serving, t.Confirms + o.Confirms, t.Excess + o.Excess, t.Late + o.Late}
+	return Tally{t.Claims, t.Members + o.Members, t.Serving + o.Serving, t.Confirms + o.Confirms, t.Excess + o.Excess, t.Late + o.Late, t.Spread + o.Spread}
 }
 
 // slowdown is the part of its usual time by which a confirm is slower.

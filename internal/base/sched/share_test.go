@@ -16,12 +16,12 @@ type fleet struct {
 	tallies []Tally
 	// bearable is the moves a second that slow clients by as much as the balanced pace tolerates.
 	bearable float64
-	// tolerated is the part of their time by which that is.
-	tolerated float64
 	// stalling, if set, is the moves a second that make as many confirms late as that pace tolerates.
 	stalling float64
 	// base is a confirm's time while nothing moves.
 	base time.Duration
+	// tail is how much longer one confirm in 32 takes, whatever moves.
+	tail time.Duration
 	// rate is the recent moves a second, and peak the highest that it has been.
 	rate, peak float64
 }
@@ -45,8 +45,7 @@ func (m member) Exchange(own Tally, _ time.Duration, done func(Tally)) {
 // newFleet gives clients to every other node.
 func newFleet(p Pace, nodes int, bearable float64) *fleet {
 	const tick, lag = 10 * time.Millisecond, 60 * time.Millisecond
-	const documentedFactor = 2.5 // Not meanFactor, or the bounds would rise with it.
-	f := &fleet{World: virtual.NewWorld(1), tallies: make([]Tally, nodes), bearable: bearable, tolerated: documentedFactor * Balanced.terms().tolerance, base: usualDelay}
+	f := &fleet{World: virtual.NewWorld(1), tallies: make([]Tally, nodes), bearable: bearable, base: usualDelay}
 	for i := range nodes {
 		n := &node{World: f.World, Scheduler: New(f.NewLoop(), func() Delays { return Delays{} })}
 		n.SetPace(p)
@@ -71,7 +70,11 @@ func newFleet(p Pace, nodes int, bearable float64) *fleet {
 			if f.stalling > 0 && f.Rand().Float64() < lateShare*f.rate/f.stalling {
 				base *= 10
 			}
-			f.moves[2*i%len(f.moves)].n.Confirmed(time.Duration(float64(base) * (1 + f.tolerated*f.rate/f.bearable)))
+			took := time.Duration(float64(base) * (1 + Balanced.terms().tolerance*f.rate/f.bearable))
+			if f.tail > 0 && f.Rand().IntN(32) == 0 {
+				took += f.tail
+			}
+			f.moves[2*i%len(f.moves)].n.Confirmed(took)
 		}
 		l.After(tick, confirm)
 	}
@@ -131,7 +134,7 @@ func TestMovesGoOnWhenSomethingElseSlowsClients(t *testing.T) {
 		t.Errorf("%.0f moves a second start although clients suffer", f.rate)
 	}
 	began := f.Now()
-	if !f.RunUntil(2*time.Second, func() bool { return f.rate <= f.bearable/8 }) {
+	if !f.RunUntil(2*time.Second, func() bool { return f.rate <= f.bearable/10 }) {
 		t.Errorf("%.0f moves a second still start", f.rate)
 	}
 	if f.finish(); (f.Now() - began).Seconds() > ideal+2 {
@@ -145,6 +148,31 @@ func TestMovesKeepTheTailOfTheConfirmsAlthoughTheMeanHardlyRises(t *testing.T) {
 	ideal := f.order(Drain, 300) / f.stalling
 	if _, last := f.finish(); last.Seconds() > 1.2*ideal+0.5 || f.peak > 1.6*f.stalling {
 		t.Errorf("the moves took %v, against an ideal of %.1f s, and the rate reached %.0f", last, ideal, f.peak)
+	}
+}
+
+func TestTheMeanMayRiseFurtherWhereTheTailHardlyShowsIt(t *testing.T) {
+	f := newFleet(Balanced, 48, 4000)
+	f.tail = 2 * f.base
+	f.RunFor(10 * time.Second)
+	ideal := f.order(Drain, 1000) / f.bearable
+	_, last := f.finish()
+	tolerance := Balanced.terms().tolerance
+	tailGrowth := tolerance * f.peak / f.bearable * float64(f.base) / float64(f.base+f.tail)
+	if last.Seconds() > ideal/2 || tailGrowth > 1.6*tolerance {
+		t.Errorf("the moves took %v, against %.1f s by the mean, and the tail grew by %.2f of itself", last, ideal, tailGrowth)
+	}
+}
+
+func TestADelayThatMovesCauseIsNotTakenAsUsual(t *testing.T) {
+	f := newFleet(Balanced, 48, 10_000)
+	f.order(Drain, 2000)
+	f.RunFor(time.Second)
+	f.bearable /= 5
+	f.RunFor(2 * time.Second)
+	f.peak = 0
+	if f.RunFor(10 * time.Second); f.peak > 1.6*f.bearable {
+		t.Errorf("the rate reached %.0f, and clients bear %.0f", f.peak, f.bearable)
 	}
 }
 

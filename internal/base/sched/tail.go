@@ -15,13 +15,15 @@ const (
 	// balanced pace that is twice the percentile. A lateShare of the confirms may be late.
 	lateFactor = 1 / 0.3
 	lateShare  = 0.02
-	// meanFactor, times the pace's tolerance, is by how much moves may raise the mean. That warns sooner than the tail does.
-	meanFactor = 2.5
+	// However far the tail lies from the mean, that may grow by only spreadMax times the pace's tolerance.
+	spreadMax = 2.5
 )
 
-// harm is the slowdown that moves answer for, on the scale of the pace's tolerance.
+// harm is the slowdown that moves answer for, on the scale of the pace's tolerance. Late confirms show a delay that few
+// meet. The mean shows one that all meet, which adds as much to the 99th percentile, and so counts as a part of that.
 func (t Tally) harm(tolerance float64) float64 {
-	return max(float64(t.Late)/float64(t.Confirms+priorConfirms)/lateShare*tolerance, t.slowdown()/meanFactor)
+	confirms := float64(t.Confirms + priorConfirms)
+	return max(float64(t.Late)/confirms/lateShare*tolerance, t.slowdown()/min(1+t.Spread/confirms, spreadMax))
 }
 
 // tail counts this node's late confirms.
@@ -50,6 +52,8 @@ func (t *tail) quantile(percent float64) time.Duration {
 
 // medianWith adds a figure to those of the last few rest periods, and returns their median.
 func medianWith(last *[]time.Duration, figure time.Duration) time.Duration {
-	*last = append((*last)[max(len(*last)+1-usualPeriods, 0):], figure)
+	*last = append(lastOf(*last, usualPeriods-1), figure)
 	return slices.Sorted(slices.Values(*last))[len(*last)/2]
 }
+
+func lastOf(figures []time.Duration, n int) []time.Duration { return figures[max(len(figures)-n, 0):] }

@@ -78,7 +78,7 @@ func (p *Pool) Exchange(own sched.Tally, period time.Duration, done func(sum sch
 	}
 	said := statement{From: p.self, Tally: own, Period: period}
 	if c.Upgrade.Active < version.Sixth {
-		said.Tally.Late = 0
+		said.Tally.Late, said.Tally.Spread = 0, 0
 	}
 	p.desk.Ask(c.Leader, said, period, func(sum sched.Tally, answered bool) {
 		if !answered {

@@ -72,7 +72,7 @@ These three were found by reading that run's figures and the code. None was meas
 
 With all three, one run of `99d5c032` took **9.56 s**, verified on every node, and staying clients' p99 went from 197 to 253 ms. **The target of 5 s is still missed.**
 Nine of ten receivers had their copies after 3.4 s, and the median leader had finished after 3.3. Status counted the last copy after 7.9 s, and the leavers were empty after 7.7 to 9.4.
-The leavers' moves waited for the scheduler for a quarter of that time, and status still named the hung newcomer after 4.8 s, so the metadata's leader was probably still behind. We did not separate the two.
+The leavers' moves waited for the scheduler for a quarter of that time, and status still named the hung newcomer after 4.8 s, so the metadata's leader was probably still behind. [A later trace](the-end-of-a-drain.md) shows that it was.
 The next things to try are fewer reports for each seat of a moving shelf, and a trace of the leavers' rates.
 
 ## In turn with the code before

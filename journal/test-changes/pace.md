@@ -9,3 +9,4 @@
 | `feed`, `controller`: the stand-ins for a node | They have the new method `AppendAboard`. | The interface has it. |
 | `controller`: two tests of the inbox | Their stand-in returns a number of seats, and the flood is sized by that. | A report is weighed by its seats. |
 | `core`: `TestAQueueBoardsOnceItsSilenceIsUnusualForIt` | One more message comes first, after which the queues must board. The rest is unchanged. | The wait for a queue's first message no longer counts as a pause between messages. |
+| `sched`: the model in `share_test.go`, and `TestMovesGoOnWhenSomethingElseSlowsClients`, again | Both rows above are undone: the slope is the first one, and the rate must fall to a tenth. The model can also have a tail, which one new test uses. | [The product changed](../the-end-of-a-drain.md#the-paces-model) to meet the earlier bounds. |

@@ -7,8 +7,8 @@ The reader found no raised time limit and no dropped seed. One assertion was dro
 
 | | test | what was lost | what was done |
 |---|---|---|---|
-| 1 | `sched`: the model of a cluster in `share_test.go` | Moves may raise clients' mean wait by 2.5 times as much as before. With the old model four tests fail, and the rate peaks at 2.1 to 3.3 times what was called bearable, against a bound of 1.6. The product's rule changed on purpose, [is documented](../../docs/internals/scheduler.md), and has a new test for the tail. But the model read the product's own factor, so its bounds would have risen with that. | The model now states 2.5 itself, and passes. The old tolerance is not restored: that is a decision about the product. |
-| 2 | `sched`: `TestMovesGoOnWhenSomethingElseSlowsClients` | It no longer required the rate to fall to a tenth. The rate now falls to 1,119 of 10,000, so the old line would fail. | The line is back with an eighth, and passes. That is still less strict than it was. |
+| 1 | `sched`: the model of a cluster in `share_test.go` | Moves may raise clients' mean wait by 2.5 times as much as before. With the old model four tests fail, and the rate peaks at 2.1 to 3.3 times what was called bearable, against a bound of 1.6. The product's rule changed on purpose, [is documented](../../docs/internals/scheduler.md), and has a new test for the tail. But the model read the product's own factor, so its bounds would have risen with that. | The model now states 2.5 itself, and passes. The old tolerance was [restored later](pace.md). |
+| 2 | `sched`: `TestMovesGoOnWhenSomethingElseSlowsClients` | It no longer required the rate to fall to a tenth. The rate now falls to 1,119 of 10,000, so the old line would fail. | The line is back with an eighth, and passes. The tenth was [restored later](pace.md). |
 | 3 | `cli`: `TestStatusLeadsWithHealthEvenWithoutTheMetadata` | The advice to see `recover --metadata` now depends on the node's own warning, which the test writes by hand. No test required a node to give it. No note says so. | `core`'s `TestANodeKnowsByItselfThatTheMetadataIsGone` now requires it, and passes. |
 | 4 | The judge of P262 in the act `idle` | After "drained" it accepts four voters, of which one may lack its copy. That is fair to the promise: three voters with copies and none on a leaver are still required, and "converged" requires exactly three. An older gap remains. A queue for which no node says that it leads is judged only by its number of copies. Learners count in that, and each silent or restored node excuses one copy of every such queue. | Not changed. Judging such a queue by its most advanced copy would close the gap. |
 

@@ -43,8 +43,12 @@ A newcomer that leads a shelf can take no step without its record, and that was 
 |---|---|
 | A shelf reports only the end of a move, unless it is blocked or a step takes over a second. A new follower reports nothing. | On 24 processes with 60,000 queues, 6.3 reports for a moved seat became 2.5, of which 0.7 are the leavers' erasures. |
 | A target is sent a group's members unasked. | It has them a round trip sooner, however far behind the reports are. That was not timed alone. |
+| Reports give way while any members are to be sent. | In `million` on one machine the last tenth of them had still come after 5.5 s. That was not timed again. |
 | The wait for a queue's first message is no pause of its rhythm. | In single runs `dense-drain-churn` went from 3.8, 4.0 and 5.4 s to 1.9, and `100k-drain-rack` from 4.6, 4.7 and 7.3 to 3.6. |
 | Idle queues wait behind their pilot in a drain that has earmarks too. | In simulation, 2.5 records for each moved copy became under 0.5. That was not timed alone. |
+
+**The changes to reports and members have not run at full size.** On one machine, single runs of `million` took 8.3 s before them and 8.0 after, although the seats' reports fell from 3.1 million to 1.4.
+That machine has no core to spare, and its host withheld 0.4% of the CPU in the first run and 5.5% in the second. The leader spent 3.9 and 3.5 s on reports. The 7 MB of single queues' reports did not shrink, and may now be most of that.
 
 - **The rhythm was the regression on one machine.** The lab gives each queue a consumer, and some ten seconds later its first message. That counted as a pause, so every queue stayed awake for over a minute, and 85 to 100% of them boarded in the drain itself.
   A device that connects and is greeted would do the same. In a cluster whose queues all do get a message a minute, they are rightly awake, and the slower figure holds.

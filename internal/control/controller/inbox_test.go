@@ -98,6 +98,23 @@ func TestATurnTakesThousandsOfSeatsAndMoreOnceReportsAreStale(t *testing.T) {
 	}
 }
 
+func TestReportsGiveWayToTheMembersThatAMoveWaitsFor(t *testing.T) {
+	d := newInboxDesk(t)
+	l, quarter := d.m.leader, d.shelves(reportBytesPerTurn/4/seatBytes/seatsPerShelf, 0)
+	d.in.loop.Post(func() {
+		l.tracker.oweMembers(l.roster.nodes[d.group.Record.Desired[1]], d.group.Record.Group)
+		for range 8 {
+			d.add(0, protocol.Reports{Shelves: quarter})
+		}
+		if len(d.taken) != 1 {
+			t.Errorf("the turn took %d batches", len(d.taken))
+		}
+	})
+	if d.world.RunFor(time.Second); len(d.taken) != 8 {
+		t.Errorf("%d batches were taken in all", len(d.taken))
+	}
+}
+
 func TestALongListIsSortedOnceAndSurvivesTheLossOfItsCursor(t *testing.T) {
 	const queues = 2*meta.PartItems + 10
 	d := newDesk(t)

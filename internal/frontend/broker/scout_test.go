@@ -16,6 +16,40 @@ func TestAQueueDeletedBeforeThePublishFailsNoCommit(t *testing.T) {
 	a.do(a.TxCommit)
 }
 
+func TestTransactionsOfOneNodeShareTheirQuestionsAboutAQueue(t *testing.T) {
+	r := newRig(t)
+	var workers []*app
+	for range 10 {
+		workers = append(workers, newBiller(r, nil))
+	}
+	before := r.nodes[1].requests
+	for _, a := range workers {
+		a.sendLoosely("", "out")
+	}
+	if r.settle(); r.nodes[1].requests-before != 2 {
+		t.Errorf("they asked %d questions", r.nodes[1].requests-before)
+	}
+}
+
+// The answer to another transaction's question is on its way during both the delete and the publish.
+func TestAnEarlierQuestionIsNotTakenForTheStateThatAPublishMet(t *testing.T) {
+	r := newRig(t)
+	a, other, janitor := newBiller(r, nil, "1"), newBiller(r, nil), r.connect(0)
+	a.bill()
+	r.nodes[1].delay = 100 * time.Millisecond
+	other.sendLoosely("", "out")
+	r.world.RunFor(110 * time.Millisecond)
+	isDeleted := false
+	janitor.DeleteQueue("out", false, false, func(_ int, err *amqp.Error) { isDeleted = err == nil })
+	if r.world.RunFor(80 * time.Millisecond); !isDeleted {
+		t.Fatal("the delete is not over")
+	}
+	a.sendLoosely("", "out")
+	r.world.RunFor(time.Second)
+	r.nodes[1].delay = time.Millisecond
+	a.do(a.TxCommit)
+}
+
 func TestASubscriberThatLeavesAtAnyMomentFailsNoCommit(t *testing.T) {
 	for lead := range 60 {
 		r := newRig(t)

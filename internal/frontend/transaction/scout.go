@@ -122,7 +122,7 @@ func (s *scout) run() {
 			name := s.unknown[0]
 			s.unknown = s.unknown[1:]
 			s.router.Brake.Memory.Force(uplink.LookupBytes)
-			s.lookUp(name, func() { s.router.Brake.Memory.Give(uplink.LookupBytes) })
+			s.b.Metadata.LookupFresh(s.vhost, name, s.answerFor(name, func() { s.router.Brake.Memory.Give(uplink.LookupBytes) }))
 		} else {
 			s.routeNext()
 		}
@@ -195,13 +195,13 @@ func (s *scout) meet(name string, g ident.Group) {
 	if g == 0 && s.queues[name] != 0 && s.b.rechecks < rechecksMax {
 		s.b.rechecks++
 		s.unsure[q.Name] = s.b.Loop.Now()
-		s.lookUp(q.Name, func() { s.b.rechecks-- })
+		s.b.recheck(meta.Name{VHost: s.vhost, Name: q.Name}, s.answerFor(q.Name, func() { s.b.rechecks-- }))
 	}
 }
 
-// lookUp asks about a name. If the answer is late or missing, the name keeps the queue that it seemed to have.
-func (s *scout) lookUp(name string, answered func()) {
-	s.b.Metadata.LookupFresh(s.vhost, name, func(q *meta.Queue, err error) {
+// answerFor returns what takes the answer about a name. If that is late or missing, the name keeps the queue that it seemed to have.
+func (s *scout) answerFor(name string, answered func()) lookupAnswer {
+	return func(q *meta.Queue, err error) {
 		answered()
 		g, isPrompt := s.queues[name], !uplink.Unanswered(err) && s.b.Loop.Now()-s.unsure[name] <= promptAnswer
 		switch {
@@ -216,7 +216,7 @@ func (s *scout) lookUp(name string, answered func()) {
 			s.whenSure = nil
 			then()
 		}
-	})
+	}
 }
 
 func (s *scout) isUnsure(name string) bool {

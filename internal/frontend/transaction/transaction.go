@@ -7,6 +7,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/invariant"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/publisher"
 	"github.com/drover-mq/drover/internal/frontend/uplink"
 	"github.com/drover-mq/drover/internal/queue/session"
@@ -30,11 +31,13 @@ type Hub struct {
 	AtomicBytesMax int64
 	// rechecks counts the open questions of scouts about cached records.
 	rechecks int
+	// openRechecks has an item for each name that is being asked about, with those who wait for the next question.
+	openRechecks map[meta.Name][]lookupAnswer
 }
 
 // NewHub takes the size of the largest transaction, and of the largest that is atomic.
 func NewHub(b *uplink.Node, bytesMax, atomicBytesMax int64) *Hub {
-	return &Hub{Node: b, BytesMax: bytesMax, AtomicBytesMax: atomicBytesMax}
+	return &Hub{Node: b, BytesMax: bytesMax, AtomicBytesMax: atomicBytesMax, openRechecks: map[meta.Name][]lookupAnswer{}}
 }
 
 // A Channel is what a transaction needs of its channel.

@@ -12,7 +12,7 @@ import (
 // metadata leader for long enough to be voted out.
 const (
 	PartItems = 5000
-	PartBytes = 4 << 20
+	PartBytes = 1 << 20
 )
 
 // RoutingQuery asks for the next part of the exchanges, of the bindings or of the policies. They are in

@@ -12,9 +12,9 @@ func devicesCommand() *cobra.Command {
 	var config cluster.Config
 	var count uint
 	cmd := &cobra.Command{
-		Use:       "devices users|logins|bindings [-- FLAGS OF drover serve]",
-		Short:     "Time four nodes beside devices that have a user, a password or a binding each",
-		ValidArgs: []string{"users", "logins", "bindings"},
+		Use:       "devices users|logins|drain|bindings [-- FLAGS OF drover serve]",
+		Short:     "Time a cluster beside devices that have a user, a password or a binding each",
+		ValidArgs: []string{"users", "logins", "drain", "bindings"},
 		Args: cobra.MatchAll(cobra.MinimumNArgs(1), func(cmd *cobra.Command, args []string) error {
 			return cobra.OnlyValidArgs(cmd, args[:1])
 		}),
@@ -31,6 +31,7 @@ func devicesCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().UintVar(&count, "devices", 4000, "how many there are")
+	cmd.Flags().IntVar(&config.Nodes, "nodes", 4, "how many nodes there are, at least 4")
 	cmd.Flags().IntVar(&config.Procs, "gomaxprocs", 8, "each node's")
 	clusterFlags(cmd, &config.Binary, &config.Parent)
 	return cmd

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -32,6 +33,8 @@ type Node struct {
 	Name, Zone, Rack string
 	// Flags, such as "--data", replace or add to those that Start gives.
 	Flags map[string]string
+	// Procs, if set, replaces Config.Procs from the next start on.
+	Procs int
 
 	cluster *Cluster
 	ip      string
@@ -122,7 +125,7 @@ func (n *Node) Start() error {
 	}
 	defer log.Close()
 	cmd := c.Command(context.Background(), nil, append(args, c.Args...)...)
-	cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", c.Procs), "DROVER_FAULT_FILE="+n.faultPath(), "DROVER_MARK_DIR="+n.markDir(),
+	cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", cmp.Or(n.Procs, c.Procs)), "DROVER_FAULT_FILE="+n.faultPath(), "DROVER_MARK_DIR="+n.markDir(),
 		"DROVER_ANCHOR_DIR="+filepath.Join(n.markDir(), "anchor")) // A reboot takes the anchor too, so that no old disk is spared the harder case.
 	cmd.Env = append(cmd.Env, c.Env...)
 	if len(c.Disks) > 0 {

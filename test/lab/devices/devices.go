@@ -16,11 +16,14 @@ import (
 	"github.com/drover-mq/drover/test/lab/report"
 )
 
-// A Scene plays with some number of devices on a cluster of four nodes, and adds its figures to the stage's.
+// A Scene plays with some number of devices on a cluster of four nodes or more, and adds its figures to the stage's.
 type Scene func(ctx context.Context, s *Stage, devices int) error
 
 // Scenes are all of them, by name.
-var Scenes = map[string]Scene{"users": users, "logins": logins, "bindings": bindings}
+var Scenes = map[string]Scene{"users": users, "logins": logins, "drain": drain, "bindings": bindings}
+
+// nodesMin leaves three nodes when one is drained.
+const nodesMin = 4
 
 // Stage is a running cluster.
 type Stage struct {
@@ -30,7 +33,10 @@ type Stage struct {
 
 // Play forms a cluster, plays a scene on it, and removes it.
 func Play(ctx context.Context, config cluster.Config, scene Scene, devices int, figures report.Figures) (err error) {
-	config.Nodes, config.Racks = 4, 4
+	if config.Nodes < nodesMin {
+		return fmt.Errorf("a scene needs at least %d nodes, not %d", nodesMin, config.Nodes)
+	}
+	config.Racks = config.Nodes
 	c, err := cluster.New(config)
 	if err != nil {
 		return err

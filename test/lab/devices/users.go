@@ -5,9 +5,11 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"time"
 
@@ -112,45 +114,67 @@ func (s *Stage) backUpAndRestore(ctx context.Context) (err error) {
 // logins has all devices on one node, which is killed. Their next is drained, and then every node loses power.
 func logins(ctx context.Context, s *Stage, devices int) error {
 	nodes, conns := s.Nodes(), make([]*amqp.Connection, devices)
-	// move waits until each device has been hung up on, after some event, and has connected to another node.
-	move := func(figure string, to *cluster.Node, event func() error) error {
-		away := make([]time.Duration, devices)
-		var all errgroup.Group
-		for i := range devices {
-			closed := conns[i].NotifyClose(make(chan *amqp.Error, 1))
-			all.Go(func() (err error) {
-				select {
-				case <-closed:
-				case <-ctx.Done():
-				}
-				began := time.Now()
-				conns[i], err = connect(ctx, to, i)
-				away[i] = time.Since(began)
-				return err
-			})
-		}
-		if err := inTurn(event, all.Wait); err != nil {
-			return err
-		}
-		s.noteSpread(figure, away)
-		return nil
-	}
 	return inTurn(
 		func() error { return s.enrol(ctx, devices) },
 		func() error { // Each has been connected somewhere before.
 			return s.time("first_logins_s", func() error { return connectAll(ctx, conns, func(i int) *cluster.Node { return nodes[i%len(nodes)] }) })
 		},
 		func() error { return connectAll(ctx, conns, func(int) *cluster.Node { return nodes[3] }) },
-		func() error { return move("after_kill", nodes[2], func() error { nodes[3].Kill(); return nil }) },
+		func() error {
+			return s.move(ctx, "after_kill", conns, nodes[2:3], func() error { nodes[3].Kill(); return nil })
+		},
 		nodes[3].Start,
 		func() error { return await(ctx, func() error { return nodes[3].API().Ready(ctx) }) },
+		func() error { return s.move(ctx, "after_drain", conns, nodes[3:4], s.draining(ctx, nodes[2])) },
+		func() error { return s.move(ctx, "after_blackout", conns, nodes[:1], s.blackOut) })
+}
+
+// drain has all devices on one node, which is drained. They spread over all other nodes, none of which has seen their passwords.
+func drain(ctx context.Context, s *Stage, devices int) error {
+	nodes, conns := s.Nodes(), make([]*amqp.Connection, devices)
+	others, leaver := nodes[:len(nodes)-1], nodes[len(nodes)-1]
+	leaver.Kill()
+	leaver.Procs = runtime.NumCPU() // That shortens the first logins, which are not timed.
+	return inTurn(
+		leaver.Start,
+		func() error { return s.enrol(ctx, devices) },
+		func() error { return connectAll(ctx, conns, func(int) *cluster.Node { return leaver }) },
 		func() error {
-			return move("after_drain", nodes[3], func() error {
-				_, err := cluster.Output(s.Command(ctx, nodes[0], "drain", nodes[2].Name))
-				return err
-			})
-		},
-		func() error { return move("after_blackout", nodes[0], s.blackOut) })
+			return s.time("all_moved_s", func() error { return s.move(ctx, "after_drain", conns, others, s.draining(ctx, leaver)) })
+		})
+}
+
+func (s *Stage) draining(ctx context.Context, leaver *cluster.Node) func() error {
+	return func() error {
+		return s.time("drain_s", func() error {
+			_, err := cluster.Output(s.Command(ctx, s.Nodes()[0], "drain", leaver.Name))
+			return err
+		})
+	}
+}
+
+// move waits until each device has been hung up on, after some event, and has connected to one of some nodes, which it draws at random.
+func (s *Stage) move(ctx context.Context, figure string, conns []*amqp.Connection, to []*cluster.Node, event func() error) error {
+	away := make([]time.Duration, len(conns))
+	var all errgroup.Group
+	for i := range conns {
+		closed := conns[i].NotifyClose(make(chan *amqp.Error, 1))
+		all.Go(func() (err error) {
+			select {
+			case <-closed:
+			case <-ctx.Done():
+			}
+			began := time.Now()
+			conns[i], err = connect(ctx, to[rand.N(len(to))], i)
+			away[i] = time.Since(began)
+			return err
+		})
+	}
+	if err := inTurn(event, all.Wait); err != nil {
+		return err
+	}
+	s.noteSpread(figure, away)
+	return nil
 }
 
 // connectAll replaces each connection by one to some node.

@@ -109,6 +109,13 @@ func (v *Verifier) judge(ctx context.Context, from source, stored, password stri
 	return cmp.Or(v.delayRefusal(ctx, from.origin, began), ErrRefused)
 }
 
+// CountRight returns how many right passwords are remembered. Each would cost another node a hash.
+func (v *Verifier) CountRight() int {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return len(v.right)
+}
+
 // VerifyName is Verify for a client that needs no password, so that only its user must exist.
 func (v *Verifier) VerifyName(ctx context.Context, from, user string, exists func() bool) error {
 	if exists() {

@@ -119,7 +119,7 @@ func (o *operator) awaitDrain(p *progress, timeout time.Duration) error {
 	if err == nil {
 		took := time.Since(p.began)
 		o.printRecordOf(w, p)
-		fmt.Fprintf(w, "Drained %s in %.2f s. Their clients leave within 10 s. Then run `drover remove` for them, and switch them off.\n",
+		fmt.Fprintf(w, "Drained %s in %.2f s. Their clients leave within 20 s. Then run `drover remove` for them, and switch them off.\n",
 			list(p.nodes), took.Seconds())
 		if down := p.nodesDown(); len(down) > 0 {
 			fmt.Fprintf(w, "Not erased: %s. A node that is down, or whose disk has stalled, may still have messages on that disk.\n", list(down))

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -17,8 +18,12 @@ import (
 
 const (
 	doorPeriod = 250 * time.Millisecond
-	// evictOver spreads the reconnections of a retired node's clients.
-	evictOver = 10 * time.Second
+	// A retired node spreads its clients' reconnections over evictOverMin. It takes evictPerPassword for each user
+	// if that is longer, since the other nodes must hash their passwords, at some 70 a second on 8 cores.
+	// The metadata counts on evictOverMax: see evictionLasts in package controller.
+	evictOverMin     = 10 * time.Second
+	evictOverMax     = 20 * time.Second
+	evictPerPassword = 5 * time.Millisecond
 	// portsCloseAfter lets a load balancer that follows /readyz drop the node first. HAProxy would
 	// try a closed port again for three seconds, while a client that is hung up on comes back at once.
 	portsCloseAfter = time.Second
@@ -135,8 +140,12 @@ func (n *node) keepDoor(ctx context.Context) {
 
 func (n *node) evict() context.CancelFunc {
 	ctx, cancel := context.WithCancel(n.alive)
-	go n.gateway.Load().Evict(ctx, evictOver)
+	go n.gateway.Load().Evict(ctx, evictionPeriod(n.verifier))
 	return cancel
+}
+
+func evictionPeriod(v *auth.Verifier) time.Duration {
+	return min(max(evictOverMin, time.Duration(v.CountRight())*evictPerPassword), evictOverMax)
 }
 
 // impaired says why a node that takes clients should not be sent any. These states may

@@ -95,10 +95,13 @@ func (p *purse) overdraw(n int64) {
 	p.creditBytes = n
 }
 
-func (p *purse) returnCredit() {
-	if unused := p.creditBytes; unused > 0 {
-		p.creditBytes = 0
-		p.Give(unused)
+func (p *purse) returnCredit() { p.reduceCredit(p.creditBytes) }
+
+// reduceCredit gives back up to n of the credit.
+func (p *purse) reduceCredit(n int64) {
+	if n = min(n, p.creditBytes); n > 0 {
+		p.creditBytes -= n
+		p.Give(n)
 	}
 }
 

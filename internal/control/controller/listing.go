@@ -38,7 +38,7 @@ type listing struct {
 // A reader may be behind another by so many parts and bytes, and still get the parts that were made for that one.
 const (
 	sharedPartsMax = 8
-	sharedBytesMax = 4 << 20
+	sharedBytesMax = meta.PartBytes
 )
 
 // A sharedPart is described and encoded once. Readers of one list keep together, since only the first has to wait for that.

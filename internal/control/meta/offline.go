@@ -26,7 +26,11 @@ func (s *State) Perform(e Entry, cmd Command) (Result, error) {
 	}
 	for _, vhost := range sortedKeys(isDue) {
 		for s.Holds[vhost].Phase != Building {
-			s.run(ApplyPolicies{VHost: vhost, Matches: s.SweepVHost(vhost).Next(s.VHosts.Policies(vhost), math.MaxInt, math.MaxInt)})
+			var found []Matched
+			for sweep := s.SweepVHost(vhost); !sweep.Done(); {
+				found = append(found, sweep.Next(s.VHosts.Policies(vhost), math.MaxInt, math.MaxInt)...)
+			}
+			s.run(ApplyPolicies{VHost: vhost, Matches: found})
 			if !s.Holds[vhost].Active() {
 				break
 			}

@@ -12,8 +12,12 @@ import (
 // metadata leader for long enough to be voted out.
 const (
 	PartItems = 5000
-	PartBytes = 1 << 20
+	PartBytes = 4 << 20
 )
+
+// A change to many queues goes in rounds, each of which ends with the queue that takes their arguments past roundBytes.
+// Each changed record is sent whole to all of its queue's nodes at once, so a round takes about ten times that on the leader.
+const roundBytes = 1 << 20
 
 // RoutingQuery asks for the next part of the exchanges, of the bindings or of the policies. They are in
 // order of vhost and name, and an exchange's bindings in the order they were made.

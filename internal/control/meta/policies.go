@@ -290,20 +290,20 @@ func (w *Sweep) decodeSome() {
 // Done reports whether every name has been matched.
 func (w *Sweep) Done() bool { return w == nil || len(w.queues)+len(w.exchanges) == 0 }
 
-// Next goes on until it has found matchesMax that need a change, or has taken stepsMax.
+// Next goes on until it has found matchesMax that need a change, or roundBytes of their arguments, or has taken stepsMax.
 func (w *Sweep) Next(policies *policy.Set, matchesMax, stepsMax int) (found []Matched) {
 	if !w.sorted { // The exchanges may be in the order of a map.
 		slices.SortFunc(w.exchanges, func(a, b Exchange) int { return cmp.Compare(a.Name, b.Name) })
 		w.sorted = true
 	}
-	steps := 0
+	steps, bytes := 0, int64(0)
 	wanted := func(name string) bool {
 		return len(w.filters) == 0 || slices.ContainsFunc(w.filters, func(p *pattern.Pattern) bool {
 			steps += p.Size() * len(name)
 			return p.Matches(name)
 		})
 	}
-	hasRoom := func() bool { return len(found) < matchesMax && steps < stepsMax }
+	hasRoom := func() bool { return len(found) < matchesMax && bytes < roundBytes && steps < stepsMax }
 	for ; len(w.exchanges) > 0 && hasRoom(); w.exchanges = w.exchanges[1:] {
 		if x := w.exchanges[0]; wanted(x.Name) {
 			m, took := policies.MatchExchange(x.Name)
@@ -328,6 +328,7 @@ func (w *Sweep) Next(policies *policy.Set, matchesMax, stepsMax int) (found []Ma
 			}
 			if changed {
 				found = append(found, Matched{Group: q.Group, Match: r.Match, Digest: policies.Digest(r.Match)})
+				bytes += q.Args.MemoryBytes()
 			}
 		}
 	}

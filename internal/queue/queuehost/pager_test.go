@@ -219,3 +219,31 @@ func TestConsumersCrowdOthersNearTheLimitWhateverTheirPrefetch(t *testing.T) {
 	}
 	expect("after some were written", false, false, false)
 }
+
+// The consumer stops reading twice. By the second time its session has a credit, and a backlog to spend it on.
+func TestACreditAdmitsNoMoreEmptyMessagesThanItPaysFor(t *testing.T) {
+	const limitBytes, messages = 4 << 20, 100_000
+	w, p := newWorld(t, 1, queue.Settings{}), new(publisher)
+	gateway := w.nodes[4]
+	gateway.client = session.NewClient(gateway.loop, gateway.mesh, gateway, session.Limits{ReceivingBytes: limitBytes})
+	gateway.meet()
+	var deaf []*consumer
+	for range 40 {
+		deaf = append(deaf, gateway.consume(session.ConsumeOptions{}, false))
+	}
+	for p.sent < messages {
+		p.send(w.nodes[3], 1000, 0)
+		w.await("confirms", time.Second, p.answered)
+	}
+	for _, c := range deaf {
+		for _, d := range c.got {
+			d.Passed()
+			d.Settle(queue.Ack)
+		}
+	}
+	w.RunFor(5 * time.Second)
+	held := gateway.client.Stats().ReceivingBytes
+	if held < limitBytes || held > 2*limitBytes {
+		t.Errorf("the gateway holds %d bytes", held)
+	}
+}

@@ -2,11 +2,14 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"testing"
+	"time"
 
 	amqp "github.com/rabbitmq/amqp091-go"
 
+	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/disk"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/raft/wal"
@@ -43,4 +46,19 @@ func TestANodeWhoseLoopIsStuckHangsUpOnItsClients(t *testing.T) {
 	release()
 	eventually(t, "a client connects again", connects)
 	must(t, conn.Close())
+}
+
+func TestADrainedNodeLetsClientsGoMoreSlowlyTheMorePasswordsItKnows(t *testing.T) {
+	verifier, users := auth.NewVerifier(), 0
+	for _, c := range []struct {
+		users int
+		want  time.Duration
+	}{{0, 10 * time.Second}, {2000, 10 * time.Second}, {3000, 15 * time.Second}, {4000, 20 * time.Second}, {60_000, 20 * time.Second}} {
+		for ; users < c.users; users++ {
+			verifier.NotePassword(fmt.Sprint("device", users), "stored", "pw")
+		}
+		if got := evictionPeriod(verifier); got != c.want {
+			t.Errorf("with %d users it takes %v, not %v", users, got, c.want)
+		}
+	}
 }

@@ -211,6 +211,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [logins](logins.md) | wrong passwords are made cheap and not rationed; hints between nodes; the PROXY protocol; a listener that hides its key. Overturns the rationing of origins in [limits](limits.md) |
 | [logins-after-a-move](logins-after-a-move.md) | why each node hashes each password itself, and what that costs after a drain or a blackout; vouchers, which we built and took back |
 | [half-a-million-users](half-a-million-users.md) | every machine keeps all users, once, in an immutable tree that deltas feed; why not only those that it needs |
+| [rounds-in-bytes](rounds-in-bytes.md) | why a vhost's deletion and deaf consumers took a small node to its memory limit |
 | [held-for-clients](held-for-clients.md) | streamed lists, consumers that do not read, and spare turns; mends three of the things that [hostile-check](hostile-check.md) left |
 | [large-messages](large-messages.md) | what 128 MiB costs, how large bodies are sent ahead, and the size of a transaction |
 | [policies](policies.md) | matching off the loop, and lookahead without backtracking; overturns the bounds on policies in [hostile-check](hostile-check.md) |

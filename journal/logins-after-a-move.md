@@ -127,3 +127,22 @@ To make a voucher that admits anybody, a forger needs *S*, and so the password. 
 Whoever has a voucher can test guesses quickly, as with today's hints. A node would still hash for a wrong password, unless it has checked the right one itself: whoever once knew *S* can encrypt it under any password.
 
 It needs a new stored format, since a bcrypt string contains *S* itself. Stored bcrypt hashes could be converted without their passwords, but old backups and exports would still give *S* away. It does nothing for a blackout. We have not built it, and nobody has checked it.
+
+## A drain without vouchers
+
+A drained node closed its connections over 10 s, which is 400 a second for 4,000. A node of 8 cores hashes on four, and so admits 55 to 70 a second.
+A client is back at once if the others together hash faster than the leavers close. When one rack of six is retired, five nodes stay for each that leaves, and they were just too slow.
+
+So a node now takes 5 ms for each password that it remembers, and from 10 to 20 s in all. That starts only once its queues have gone, so the drain takes no longer. A cluster with under 2,000 users sees no change.
+
+`drover-lab devices drain --nodes 6` has 4,000 clients spread over five nodes that have seen none of them. These are three runs each, in turn, on a quiet 32-core machine. The host withheld under 1 s of CPU from each.
+
+| | over 10 s | over 20 s |
+|---|---|---|
+| the slowest client was away, s | 5.7, 5.0, 4.9 | **0.25, 0.24, 0.21** |
+| the median client, s | 2.4, 2.3, 2.3 | 0.08, 0.08, 0.08 |
+| the drain, s | 0.23, 0.25, 0.23 | 0.22, 0.23, 0.23 |
+| the last client had moved after, s | 16.0, 15.3, 15.2 | 20.4, 20.5, 20.4 |
+
+**The row holds if about four nodes stay for each that leaves.** We measured five, and four follows from the rates. With fewer it is missed, as when a whole zone of three is drained and not replaced.
+A longer period would cover that. But for 30 s after a drain the metadata spares the auto-delete queues of clients that move, and a v0.6.0 leader does the same, so the closes must end well within that.

@@ -146,3 +146,18 @@ So a node now takes 5 ms for each password that it remembers, and from 10 to 20 
 
 **The row holds if about four nodes stay for each that leaves.** We measured five, and four follows from the rates. With fewer it is missed, as when a whole zone of three is drained and not replaced.
 A longer period would cover that. But for 30 s after a drain the metadata spares the auto-delete queues of clients that move, and a v0.6.0 leader does the same, so the closes must end well within that.
+
+## What is missed now, and its roofline
+
+In `drover-lab devices logins`, all 4,000 clients come to **one** node of 8 cores. These are three runs that ran side by side on one 32-core machine, on ten cores each. The host withheld 205 s of CPU, of 4,480.
+A hash took about 73 ms there, so four cores admit 55 clients a second. That figure is from the second row, which does nothing but hash.
+
+| | the slowest client, s | the median, s | the floor on 4 cores | on all 8 | target |
+|---|---|---|---|---|---|
+| their node is drained | 66.5, 66.7, 67.5 | 21 | 53: 73 s of hashes, less 20 s of closes | 17 | 1 |
+| their node is killed; the next has seen a quarter of them | 55.6, 55.1, 55.3 | 18 | 55 | 27 | |
+| every node loses power | 78.0, 77.9, 77.9 | 40 | 73 | 37 | 10 |
+
+So the hashes are the whole cost, and no tuning is left. The drain's slowest client is above its floor, probably because the lab's clients give up after 10 s and lose their place in the line.
+More nodes share the hashes of a drain or a kill: a killed node's 4,000 need about 1.6 s over 47 others, which is extrapolated. They do not help in a blackout, when every node has 4,000 of its own.
+That row needs [a cheaper hash](#a-blackout-cannot-unless-a-disk-gives-more-away), and stays missed.

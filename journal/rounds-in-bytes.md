@@ -50,3 +50,7 @@ A session that has had to wait is granted a credit of 1 MiB. It paid from that f
 So one credit admitted some 16 MB, without a look at the account. Now what the deliveries cost beyond those bytes also uses the credit up. v0.6.0 has the same fault, and we did not find out why it shows less there.
 
 The gateway now holds 17 MB. In five runs the act's peak was 205 to 207 MiB, with 127 to 131 live. Most of the rest is the log's cache, and the 262,144 assigned messages that a node of any size allows itself.
+
+## Afterwards
+
+`TestFindings` and `TestFindingsOverTLSDuringDrains` each passed twice, on four cores that the simulator was also using. The highest peak of any act was 214 MiB, and the most that was live about 140.

@@ -61,3 +61,8 @@ So about 15 s is the floor of this design on such machines. To reach 5 s, nodes 
 - **The status of a new leader is still silent** until the nodes have reported, as when the old leader was a leaver. That is no simple flaw: until then its sums would leave queues out, and it would know of no warning.
   An answer sooner needs every reader of the status to understand a partial one.
 - **Imports.** A profile of 400,000 queues on three nodes was as flat as before: applying takes a fifth of all CPU, and nothing in it over a quarter of that. Nothing cheap was found, and neither imports nor declares were changed.
+
+## A lead: declares on nodes that are starved of CPU
+
+An independent check ran 200 nodes on six cores, and declared 20,000 queues, 5,000 at a time. At `dfbe1503` four runs of four ended with 541, since the metadata had not answered in time. v0.6.0 got through those declares in two runs of two. Nothing was lost.
+It was not traced, and came before the changes above. One later run, on four cores of a crowded machine, kept one leader and met no 541. But its cluster did not converge within 90 s, and it may not have reached the declares. **So it is not known whether this is cured.**

@@ -101,7 +101,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [beside-rabbitmq-4-2](beside-rabbitmq-4-2.md) | rates at three windows, and a drain, beside RabbitMQ 4.2.5 |
 | [bounded-turns](bounded-turns.md) | a burst to thousands of queues waits at its gateway |
 | [cost-of-a-message](cost-of-a-message.md) | short chores, paced rounds and lent buffers; why a single message still costs five times its floor; adds to [one-thread](one-thread.md) and [bounded-turns](bounded-turns.md) |
-| [tail-of-a-message](tail-of-a-message.md) | Boarding by a queue's rhythm, early collections, and a broadcast's debt; overturns "boarding is the cause of the p99" |
+| [tail-of-a-message](tail-of-a-message.md) | Boarding by a queue's rhythm, early collections, a broadcast's debt, transactions' questions, and every target of a message with its roofline; overturns "boarding is the cause of the p99" |
 | [one-thread](one-thread.md) | clients, timers and syncs without Go's scheduler, and what is left of a quiet message's cost |
 | [polling](polling.md) | one thread reads all the peers, in rounds; its idle cost is overturned by [idle-and-saturated](idle-and-saturated.md) |
 | [dormant-copies](dormant-copies.md) | where an idle copy's bytes go; sleeping that changes no frame; who is elected first; the design of flat records and bulk steps |

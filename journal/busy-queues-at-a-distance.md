@@ -42,7 +42,7 @@ These are deliveries a second in simulated time, from the third second to the fi
 | now | 18,048 | 17,904 | 13,430, and 18,091 once the door has opened | 12,758 | 8,955, and then 10,331 |
 | the prefetch's limit, at three round trips | 68,000 | 34,000 | 22,800 | 17,100 | 11,400 |
 
-So beyond 60 ms it is the client's own prefetch that binds.
+So beyond 60 ms it is the client's own prefetch that binds, once the door is open. From 60 ms on, both rows were also held down by the door, of which more below.
 
 ## The publishers waited at the door
 

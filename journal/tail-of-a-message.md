@@ -2,7 +2,7 @@
 
 A drain counts only if clients' p99 holds, and it did not hold even at rest. [The last run](cost-of-a-message.md) of `cell-dense` had a p99 of 93 ms, where it had had 22 before shelves. The targets are 10 ms, and 15 in the worst 5 s.
 
-**They are still missed.** In `cell` the worst 5 s are about half as bad as they were, `cell-dense` has not been timed since, and the CPU for a message has hardly changed.
+**They are still missed.** [The last table](#every-row-of-the-targets) has every row, with its roofline. In `cell` the worst 5 s are about half as bad as they were, `cell-dense` has not been timed since, and the CPU for a message has hardly changed.
 
 Times are from a 32-core virtual machine, three runs each, with several clusters side by side on cores of their own. The host withheld under 4 s of CPU in each run, of 560 to 870 s.
 
@@ -91,18 +91,95 @@ These are runs of `99d5c032`, with everybody's changes, on disk and with all 32 
 
 So the earlier single run's 1.13 times was not borne out. The move takes under half the time, and its p99 is a quarter higher.
 
-## The rows that are missed
+## The steady cores of `100k-drain-rack`
 
-| row | now | target | floor | what is in the way |
-|---|---|---|---|---|
-| `cell`: p99; worst 5 s | 23 to 28; 30 to 34 ms | 10; 15 | 4 | Some node is collecting for about 4% of the time, by the CPU that a collection takes. The barrier then still takes about a sixth of a loop that is 70% busy without it. A quarter of that is the clearing of Raft's messages, and the rest has no caller over 4%. On a disk that six nodes shared, a sync's own p99 was 7 to 14 ms. |
-| CPU for a message | 295 to 326 µs | 190 | 61 | A quarter is in the kernel. Outside the runtime no function has over 1.1%, and most of those are one miss of the cache. Reports and the steward's chores are about 6%. Nothing was tried beyond the above. |
-| garbage | 9.6 to 9.9 KB | 6 | 0 | Four copies of the body are 40% of it, and the log's cache 13%. Less garbage makes collections rarer, but the worst 5 s would still hold one, so this was not attempted. |
-| `saturate-1000-queues` | 1.05 times v0.5.0, at 0.95 of its CPU | 1.3; 0.7 | 7 µs | On four cores and in memory, the kernel, copies, checksums and ciphers are 44% of about 30 µs. Large frames and the log's chunks are 62% of its 11 KB of garbage. |
-| `replace-busy` | 51; 98 ms | 15; 30 | not computed | It was not profiled, and nothing was tried. |
-| quiet clients under overload | not timed again | 250 ms | | See [the door](the-door.md). |
-| transactions | 0.71 of v0.4.0 | | 0.75 | A commit is four entries in a row where it was three, [so that it fails closed](commits-fail-closed.md). Only [a second kind of receipt](atomic-commits.md) would save one. It was not built. |
-| order by key | 0.6 of a plain queue, when last timed | 0.7 | not computed | A busy key gets one message in a round trip, so its backlog is read from the log again. Those reads are 5% of a profile, and small entries 7%. Nothing was tried. |
+It used 19 cores before its drain, where `89700a8e` had used 16. Three runs in turn gave 17.9, 17.4 and 18.3 against 17.2, 15.5 and 16.6, with 88 allocations for a message against 56.
+The host withheld 6 to 73 s of CPU from the former, and 20 to 319 s from the latter. Turns, syncs and writes were as many on both sides, and so was their cost.
+
+We suspected the trunks' layer and the early collections. But the profiles differed by boarding, wakes and their reports. **The scenario's steady period is not steady.**
+The lab passes a message through every queue, and measures from 2 s after that. The queues now board in just those seconds, and each wakes once more, until it has a rhythm. `89700a8e` waited 30 s before it boarded them, and then went on boarding and waking for ever.
+
+| cores, in each 7 s of the load | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | KB for a message, at the end |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `89700a8e` | 17.0 | 16.8 | 16.8 | 18.1 | 18.0 | 18.3 | 18.5 | 18.4 | 18.1 | 18.4 | 19.2 |
+| now | 19.3 | 19.2 | 19.0 | 19.0 | 18.3 | 17.8 | 18.1 | 17.5 | 16.8 | **16.8** | **10.5** |
+
+That is one run each, with `--set warm_up=66s`, and the host withheld about a tenth of the CPU from both. Six nodes on four cores had the same shape, and ended at 2.24 and 2.06.
+
+So the cost has moved to the first minute, and after it a node uses less than before. **We did not take the first minute's two cores back.** That would mean keeping new queues off their shelves, which makes a drain in that minute slower.
+v0.5.0, which has no shelves, was not run for so long.
+
+## What was cheap in `cell`
+
+Little. In a profile on four crowded cores, at 6,000 messages a second, no function of ours had over 2%. Wakes, boarding, checkpoints and reports were a tenth of the CPU, and about a quarter of the garbage. Much of that is the first minute again.
+Three buffers now get their size at once, or are kept. In single profiles of 940 and 1,090 MB:
+
+| | before | after |
+|---|---|---|
+| the scrub's reading of catalogs | 49 MB | none |
+| the heads of checkpoints | 36 MB | 20 MB |
+| the readings of a clock | 12 MB | 12 MB; it saves only allocations |
+
+No total shows that gain, since runs differ by more. A leader whose commits have been slow also stamps nearly every entry with its clock, because the length of its lease then changes each millisecond. That was a quarter of the allocations under overload, and was left.
+
+## Transactions
+
+A profile of 64 workers had 9% of its time in the metadata. Each transaction that names a queue [asked about it](bugs/commit-fails-for-a-queue-deleted-long-before.md), and that cost had never been measured.
+We first took two costs out altogether, to see the most that each could give. These are jobs a second, in turn, in memory, on four crowded cores:
+
+| | 1 worker | 64 workers |
+|---|---|---|
+| as it was | 335, 455, 461 | 4,178, 5,402, 5,666 |
+| no question to the metadata | 414, 439, 482 | 6,371, 6,724, 7,261 |
+| no entry that only frees results | 384, 427, 473 | 4,851, 5,265, 5,986 |
+
+So the freeing is not worth its risk. A node's transactions now share their questions: while one is open, all later ones wait for the next.
+My first design let them share the open one. Its answer can be from before their publishes, which brings back that bug for the length of one trip. `TestAnEarlierQuestionIsNotTakenForTheStateThatAPublishMet` fails with it.
+The price is that a shared answer can take two round trips, so the needless refusal begins when the metadata takes a quarter of a second, and not a half.
+
+| `BenchmarkCommits`, in turn, on disk and 32 cores | a question each | shared |
+|---|---|---|
+| 64 workers | 2,657, 4,646, 4,922 | 5,099, 4,131, 4,379 |
+| 512 workers | 6,946, 7,490, 7,916 | 9,718, 8,818, 9,229 |
+
+The host withheld 15 s of CPU from the first run without sharing. **It gains a fifth where the nodes are short of CPU, and nothing that shows with 64 workers,** who wait for their four entries.
+
+## Order by key
+
+With one message of a key at a time, and a skew of 0.8, a message cost 35.8 µs on four cores, against a plain queue's 20.1. The profile has no single cause:
+
+| part | share of 35.8 µs | what it would take |
+|---|---|---|
+| the table of keys, and parking, on three copies | about 10% | nothing: it is the feature |
+| reading parked bodies from the log again | 6% | lines for more keys, and sooner. That is replicated state |
+| checkpoints, which encode every parked message | 4% | the same |
+| copying parked bodies forward in the log | 4% | the same |
+| cutting batches into small entries | 4%, and their share of Raft and the log | the same, after which entries could be large |
+
+The last four have one cause, which is that a busy key's backlog stays in the log. Without them the ratio would be about 0.7. That is a new rule of the queue's state, and was not built.
+
+## Every row of the targets
+
+Rows with a star are from three runs in turn with v0.5.0, of `b27e270c` before it was rebased. `cell` had 12 cores and the disk, for 22 s after 10 s of warming up. The saturated ones had 12 other cores meanwhile, in memory, for 5 s.
+The host withheld under 1 s of CPU in each. One run of `cell` held only two collections, where three are required. The other rows are from the entries that they name, and were not timed again.
+
+| row | v0.5.0 | now | target | roofline | what was tried, and what is in the way |
+|---|---|---|---|---|---|
+| `cell-dense`: p99; worst 5 s, ms | 123; 133 | 26 to 47; 53 to 75. **Missed** | 10; 15 | 4, by a bare program. A sync's own p99 on the shared disk is 7 to 14 | Shelves, short chores, paced rounds and [the rest](cost-of-a-message.md#what-each-change-gained-by-itself); then rhythms. Early collections and the decoders' index came after this figure. Some node collects for 4% of the time, and the barrier then takes a sixth of a loop that is 70% busy. |
+| its deliveries' p99, ms | 121 | 94 in the one run that recorded it. **Missed** | 30 | 4 | The same. It is within 3 ms of the confirms' p99 in every run that has both, so it is probably 26 to 47 too. |
+| its resident memory, MiB | 1,577 | 1,359. Met | less | | |
+| `cell`: p99; of deliveries, ms* | 41, 39, 52; 40, 38, 49 | 17, 24, 23; 17, 22, 22. **Missed;** met | 10; 30 | 4 | The same. |
+| `cell`: µs for a message* | 407, 402, 406 | 296, 307, 305. **Missed** | 190 | 61 | Rounds on one thread gained 60 µs. Writes off the loop lost 70, and asynchronous writes, which might gain 20, need a new format. A quarter is in the kernel, and the rest is misses of the cache along twelve packages. |
+| `cell`: KB for a message* | 24.0, 24.5, 24.1 | 10.4, 10.9, 11.1. **Missed** | 6 | 0; about 4 while a body is copied | Lent buffers gained 4.6 KB, and kept ones and longer ages 5.2. Four copies of the body are left, and the first minute's boarding. To lend those copies, leaders and gateways must say when they are done with a body. |
+| `replace-busy`: p99 before and in the move, ms | 47 to 61; 76 to 87 | 44 to 53; 92 to 98. **Missed** | 15; 30 | 4 to 14, as above | Nothing was tried, and it was not profiled. Its 128,000 messages a second are spread over 1,000 queues, so an entry holds few of them unless it waits. By the door's weights, single entries would be over ten times the work of full ones, so the loops fill and the wait makes the batches. That is computed. |
+| `saturate-1000-queues`: thousands a second; µs* | 218, 225, 230; 44, 43, 42 | 238, 245, 252; 40, 39, 37. **Missed,** at 1.09 and 0.91 | 1.3; 0.7 times | 7 µs; the kernel, copies, checksums and ciphers now take 13 | Not reading the log twice gained 3.5%. Huge pages with a large heap [lost 30%](cost-of-a-message.md#the-loss-at-saturation). On 32 cores and a disk it was 1.05 and 0.95. |
+| `saturate-1-queue`: thousands a second* | 179, 254, 263 | 250, 252, 249. **Within v0.5.0's range,** but its median is 1% lower, at 3% more CPU | no worse | 11 µs of its 20 are the kernel, copies, checksums and ciphers | It includes [the wide window](busy-queues-at-a-distance.md), which was not timed by itself here. |
+| a lone client's median, ms | 0.87 | 0.93, in [single runs](cost-of-a-message.md#where-it-stands). **Missed** | no worse | two round trips and a sync | Nothing was tried. |
+| overload: goodput | flat | 31 to 40 thousand a second, against 19 to 26 with a third as much offered | 0.9 of the peak | 1 | [The door.](the-door.md) The peak was not found by a sweep, so this is not shown. |
+| overload: quiet clients' p99 | seconds | [1.0 to 2.3 s](the-door-at-a-distance.md#under-real-overload). **Missed** | 250 ms | one pass of 50 ms | Three widths, and three later changes, reached 160 to 350 ms in single runs. A quiet message still waits twice for its own node's loop, which is busy with what loud connections have read ahead. |
+| transactions, 1 and 64 workers: jobs a second* | 243, 272, 242; 4,617, 5,128, 4,954 | 246, 260, 263; 4,697, 4,654, 4,527, before questions were shared. So still about 0.7 of v0.4.0 | | 0.75 | Above. A commit is four entries in a row where it was three, [so that it fails closed](commits-fail-closed.md). Only [a second kind of receipt](atomic-commits.md) would save one. |
+| order by key: thousands of deliveries a second* | 122, 132, 127 | 130, 136, 137. **Missed,** at 0.54 of a plain queue | 0.7 | about 0.7 | Above. [Small entries](order-by-key.md#small-entries) doubled it. With `x-group-prefetch` it is 0.65 to 0.74. |
+| a broadcast to 50,000 queues, s; others' worst 5 s, ms | 8 to 16 | 4.6 to 6.1; 54 to 129. **Missed** | 5; 50 | 5 s | [Above.](#a-broadcast) One turn hands the message to all 50,000 sessions. |
 
 The cancel of a reply queue and an autoscaler's pattern had been mended before, in `d8695322` and `82c3b6c5`.
 

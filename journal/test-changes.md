@@ -6,6 +6,7 @@ one as strict, and somebody who did not write the change must check that. These 
 The changes for v0.6.0 have [an independent check](test-changes/review.md) of their own, and are listed by subject:
 [closed queues](test-changes/closed-queues.md), [delivery limits and outcomes](test-changes/delivery-limits-and-outcomes.md), [health](test-changes/health.md), [older versions](test-changes/older-versions.md),
 [answers to operators](test-changes/operators-answers.md), [requests and grants](test-changes/requests-and-grants.md), [slow copies](test-changes/slow-copies.md) and [tools](test-changes/tools-mark-what-they-bring.md).
+The last changes for v0.7.0 have [another](test-changes/review-for-v0.7.0.md), which also lists those to [the tests of wills](test-changes/wills.md).
 
 | change | verdict |
 |---|---|

@@ -30,6 +30,11 @@ One idle consumer could then stop those of other nodes. That has not been built.
 **The charge grows with the cluster.** At 30 bytes for each node, all records together fit a quarter of one node's limit. We built it as a constant, `UnsettledBytes` of 960, and it kept the limit.
 But each node's consumers could hold 30,000 deliveries in place of 99,000. That would hit every cluster of over eight nodes, although most spread their copies and are in no danger. A consumer that acks in larger batches would stop for good. We did not keep it.
 
+## A stall when such a consumer leaves
+
+In an independent check on three nodes, a consumer with no prefetch took three million deliveries and disconnected. Other queues then waited 3.0 s, and 3.3 s on v0.6.0. On a crowded machine it was 7.7 s.
+The cause has not been traced, and no test here shows it.
+
 ## Test
 
 `queue`: `TestACopyCountsItsRecordsOfDeliveries`, which is expected to fail. It shows the count, and not a peak.

@@ -61,15 +61,17 @@ func TestAFloodOfReportsIsTakenInOrderOverSeveralTurns(t *testing.T) {
 	for len(quarter) < reportBytesPerTurn/4 {
 		quarter = protocol.AppendReport(quarter, &meta.Report{Group: d.group.MemberIDs()[0], Replica: 1})
 	}
+	var sent []uint64
 	d.in.loop.Post(func() {
 		for seq := range uint64(100) {
+			sent = append(sent, seq)
 			d.add(0, protocol.Reports{Seq: seq, Groups: quarter})
 		}
 		if len(d.taken) != 4 {
 			t.Errorf("the first turn took %d batches", len(d.taken))
 		}
 	})
-	if d.world.RunFor(time.Second); len(d.taken) != 100 || !slices.IsSorted(d.taken) || !d.in.isEmpty() || d.in.waitingBytes != 0 {
+	if d.world.RunFor(time.Second); len(d.taken) != 100 || !slices.Equal(d.taken, sent) || !d.in.isEmpty() || d.in.waitingBytes != 0 {
 		t.Errorf("the batches %v were taken, and %d bytes wait", d.taken, d.in.waitingBytes)
 	}
 }

@@ -324,6 +324,18 @@ func (f *Forwarder) reserve(b *batch) {
 		b.isWaiting = false
 		f.source.StepSoon()
 	})
+	if b.isWaiting && b.purpose == toReview {
+		f.releaseUnreviewed()
+	}
+}
+
+// releaseUnreviewed frees the letters that wait for a review. They may hold the memory that it waits for, and other queues with it.
+func (f *Forwarder) releaseUnreviewed() {
+	for _, c := range f.plan.cursors {
+		if !f.review.lets(c, c.owed.first()) {
+			f.release(&c.loaded)
+		}
+	}
 }
 
 // memoryBytes is roughly what a letter takes while it is passed on: it is read, readdressed

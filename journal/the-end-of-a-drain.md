@@ -52,7 +52,7 @@ That machine has no core to spare, and its host withheld 0.4% of the CPU in the 
 
 - **The rhythm was the regression on one machine.** The lab gives each queue a consumer, and some ten seconds later its first message. That counted as a pause, so every queue stayed awake for over a minute, and 85 to 100% of them boarded in the drain itself.
   A device that connects and is greeted would do the same. In a cluster whose queues all do get a message a minute, they are rightly awake, and the slower figure holds.
-- **The pilots had never flown on real processes.** Any earmark switched them off, and each of our real drains had some. The simulator's roomy disks had none. A queue that waits behind a pilot now takes its placement when it gets a message, and reserves room then.
+- **No queue waited behind a pilot on one machine's real processes.** Any earmark switched that off, and those drains had some. The simulator's roomy disks had none. A queue that waits behind a pilot now takes its placement when it gets a message, and reserves room then.
 - **Our first form kept the old leader's report** that it leads no more. Without the new leader's report in mid-move, that left the leaver listed as a holder, and 9% of the seats then needed a track of their own.
 - **The price:** status counts the queues of a quickly moving shelf as pending, and not as running.
 
@@ -61,8 +61,8 @@ That machine has no core to spare, and its host withheld 0.4% of the CPU in the 
 [An independent check](test-changes/review-after-births.md) found that the model had been eased with the product. Both bounds are as they were before, and the product meets them.
 
 - **The mean is judged against the usual tail.** A delay that every confirm meets adds as much to the 99th percentile. So the mean may grow by the tolerated part of that percentile, and by 2.5 times that part of itself at most.
-  Where all confirms take the same time, that is the old rule. On all of our machines the percentile is over twice the mean, so little changes there.
-- **A delay counts as usual after two slow seconds,** and not after one. When clients came to bear only a fifth as much in mid-drain, the model's rate had settled at 3.3 times what they bore, and at 2.3 times with the code before that. It now stays at 1.2 times.
+  Where all confirms take the same time, that is the old rule. At full size the percentile is over three times the median, so we expect little to change there.
+- **A delay counts as usual after two slow seconds,** and not after one. When clients came to bear only a fifth as much in mid-drain, the model's rate had reached 3.3 times what they bore, and 2.6 times with the code before that. It now reaches 1.4 times.
   To learn the clipped mean in each second, as that older code did, met neither bound.
 
 ## What stands in the way
@@ -73,4 +73,5 @@ That machine has no core to spare, and its host withheld 0.4% of the CPU in the 
   To demote the leaver first would end the drain sooner, but would lower the metadata's margin, so we did not.
 - **The plans take 1.8 s,** since their entries are committed one at a time, and the hung newcomer must first be noticed.
 - **`100k-drain-rack`** uses 19 of the 21 cores that its host gives before the drain begins. Its 5,500 single moves and 25,000 boardings then go at the rate that clients bear, and the p99 is still six times the steady one.
+- **The old and the new code were not timed in turn.** Each figure after a change is one run, with the trace.
 - The end itself needs no work. No poll and no interval of reports lies between the last step and "done".

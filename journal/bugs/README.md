@@ -212,6 +212,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [old-disk-founds-a-queue-again](old-disk-founds-a-queue-again.md) | An old disk founded a queue again while that queue was moving back to it |
 | [old-disk-replaces-a-moving-temporary-queue](old-disk-replaces-a-moving-temporary-queue.md) | A node on an old disk replaced a queue with one copy, which was to move back to it, by an empty one |
 | [audits-dead-letter-exchange-stops-retries](audits-dead-letter-exchange-stops-retries.md) | In a full vhost, a retry loop stopped if its audit queue had a dead-letter exchange |
+| [letters-hold-the-memory-of-their-review](letters-hold-the-memory-of-their-review.md) | Dead letters held the memory that their own review waited for |
 | [dead-subscriber-nacks-a-broadcast](dead-subscriber-nacks-a-broadcast.md) | A dead subscriber's full `reject-publish` queue nacked a broadcast for up to five minutes |
 | [deleted-reply-queue-doubles-results](deleted-reply-queue-doubles-results.md) | An ack for a deleted reply queue made a live job's commit store in part |
 | [restores-advice-lets-messages-expire](restores-advice-lets-messages-expire.md) | A restore keeps TTLs for a route that never comes back |

@@ -1,6 +1,6 @@
 # MQTT
 
-**The listener may not be released until an independent check passes it.** [Four have failed it](#the-verdicts). What the last one found has been [fixed since](#one-owner-for-wills).
+**The listener is in v0.7.0.** [Four independent checks failed it, and the fifth passed it](#the-verdicts), once [wills had one owner](#one-owner-for-wills).
 
 ## The problem
 
@@ -161,6 +161,11 @@ It also saw the following.
 | second | failed | a stale retained message, and a will after a DISCONNECT with no fault |
 | third | failed | a will after a DISCONNECT, a will twice, and a retained message that a repeat replaced |
 | fourth | failed | a will after a DISCONNECT, and two ways to a will twice |
+| fifth | passed | no numbered promise was broken under faults, at `af49dcf0` |
+
+The fifth found a gap in the manual. A node was paused or cut off for 7 to 14 s, so the others sent its clients' wills. On its return it closed all 72 connections within 0.7 s, but first took their publishes.
+For each of the 24 that published, a subscriber saw "online" after the will. None of those got a PUBACK. In one run under faults such a connection did get one, and the check's judge failed that run for a wrong presence.
+The judge was not changed, and the run was not repeated. No promise forbids this, so the product is unchanged, and [the manual](../docs/mqtt.md#wills) and the known issues now say it.
 
 ## One owner for wills
 

@@ -1,6 +1,6 @@
 # An independent check of the last changes before v0.7.0
 
-An independent reader, who wrote none of these changes, read how the existing tests, the lab and the product changed between dfbe1503 and 4816d992.
+An independent reader, who wrote none of these changes, read how the existing tests, the lab and the product changed between dfbe1503 and 860b1e4f.
 No test's limit was raised, and no seed was dropped. One assertion had become slightly weaker, and is mended. The reader found nothing that v0.6.0 would misread, and no new way to lose a message.
 
 ## Weaker, or different
@@ -60,3 +60,4 @@ This is by reading, and no mixed cluster was run.
 | The pace's spread | It is sent as zero, and so left out. |
 | Hints about logins | They are v0.6.0's messages again. |
 | A leader that says that it is behind | It uses the field for its lag. |
+| Dead letters that wait for a review | Their forwarder frees only its copies in memory, and reads them again. No entry changes. |

@@ -1,10 +1,9 @@
-"""A RabbitMQ cluster on this machine, and the quickest drain that its commands allow."""
+"""A RabbitMQ cluster on this machine."""
 
-import re
 import socket
 import subprocess
 import time
-from collections import Counter, defaultdict
+from pathlib import Path
 
 NO_SPINNING = "+sbwt none +sbwtdcpu none +sbwtdio none"
 
@@ -33,6 +32,7 @@ class Cluster:
                 time.sleep(1.2)
         for node in self.ports:
             self.await_port(node)
+        self.pids = [int((data / f"{node}.pid").read_text()) for node in self.ports]
         running = self.evaluate("length(rabbit_nodes:list_running()).")
         assert running.strip() == str(nodes), f"the cluster has {running} nodes"
 
@@ -59,7 +59,7 @@ class Cluster:
         ]))
         self.spawn(
             "rabbitmq-server", RABBITMQ_NODENAME=erlang_name(node), RABBITMQ_DIST_PORT=str(self.ports[node] + 20000),
-            RABBITMQ_CONFIG_FILE=f"{self.data}/{node}.conf", RABBITMQ_MNESIA_BASE=self.data, RABBITMQ_LOG_BASE=self.data,
+            RABBITMQ_CONFIG_FILE=f"{self.data}/{node}.conf", RABBITMQ_MNESIA_BASE=self.data / node, RABBITMQ_LOG_BASE=self.data,
             RABBITMQ_PID_FILE=f"{self.data}/{node}.pid", RABBITMQ_ENABLED_PLUGINS_FILE=f"{self.data}/{node}.plugins",
             RABBITMQ_SERVER_ADDITIONAL_ERL_ARGS=f"+S {schedulers}:{schedulers} +SDcpu 2:2 {NO_SPINNING}")
 
@@ -71,50 +71,21 @@ class Cluster:
             time.sleep(0.1)
         raise TimeoutError(f"{node} did not start")
 
-    def lab_flags(self):
-        urls = (f"{node}=amqp://guest:guest@127.0.0.1:{port}" for node, port in self.ports.items())
-        pids = ((self.data / f"{node}.pid").read_text().strip() for node in self.ports)
-        return ["--urls", ",".join(urls), "--pids", ",".join(pids)]
-
-    def command(self, tool, node, *args, stdout=subprocess.DEVNULL):
-        return self.spawn(tool, "-n", erlang_name(node), *args, stdout=stdout,
-                          RABBITMQ_CTL_ERL_ARGS=f"+S 2:2 {NO_SPINNING}")
+    def url(self, node):
+        return f"amqp://guest:guest@127.0.0.1:{self.ports[node]}"
 
     def evaluate(self, expression):
-        return self.command("rabbitmqctl", "n1", "eval", expression, stdout=subprocess.PIPE).communicate()[0]
+        command = self.spawn("rabbitmqctl", "-n", erlang_name("n1"), "eval", expression, stdout=subprocess.PIPE,
+                             RABBITMQ_CTL_ERL_ARGS=f"+S 2:2 {NO_SPINNING}")
+        text = command.communicate()[0]
+        assert command.returncode == 0, text
+        return text
 
-    def members(self):
-        """Returns each queue's nodes, from the metadata, which is much quicker than list_queues."""
-        text = self.evaluate("""
-            [io:format("~s ~w~n", [element(4, amqqueue:get_name(Q)), maps:get(nodes, amqqueue:get_type_state(Q))])
-             || Q <- rabbit_amqqueue:list()], ok.""")
-        return {name: set(re.findall(r"(n\d+)@", nodes)) for name, nodes in re.findall(r"^(\S+) \[(.*)\]$", text, re.M)}
+    def load_retire(self):
+        """Compiles retire.erl, and loads it on every node."""
+        assert self.spawn("erlc", "-o", self.data, Path(__file__).with_name("retire.erl"), stdout=None).wait() == 0
+        self.evaluate(f'erpc:multicall(rabbit_nodes:list_running(), code, load_abs, ["{self.data}/retire"]).')
 
-    def drain(self, leaving, members):
-        """Grows, then shrinks, on all nodes at once. Returns the copies moved, and when the last command ended."""
-        leaving = set(leaving)
-        moved = sum(len(nodes & leaving) for nodes in members.values())
-        ended = time.time()
-        while commands := self.grow(leaving, members) or self.shrink(leaving, members):
-            for command in commands:
-                command.wait()
-            ended = time.time()
-            members = self.members()
-        assert members and all(len(nodes) == 3 for nodes in members.values())
-        return moved, ended
-
-    def grow(self, leaving, members):
-        """Gives each queue that is short of a staying copy one more, on the emptiest node."""
-        copies = Counter(node for nodes in members.values() for node in nodes)
-        plan = defaultdict(list)
-        for queue, nodes in sorted(members.items()):
-            if len(nodes - leaving) < 3:
-                target = min(sorted(set(self.ports) - leaving - nodes), key=copies.__getitem__)
-                copies[target] += 1
-                plan[target].append(queue)
-        return [self.command("rabbitmq-queues", node, "grow", erlang_name(node), "all", "--queue-pattern", f"^({'|'.join(queues)})$")
-                for node, queues in plan.items()]
-
-    def shrink(self, leaving, members):
-        return [self.command("rabbitmq-queues", node, "shrink", erlang_name(node))
-                for node in sorted(leaving) if any(node in nodes for nodes in members.values())]
+    def drain(self, leaving, workers):
+        """Returns the figures of retire.erl."""
+        return self.evaluate(f"retire:run([{', '.join(map(erlang_name, leaving))}], {workers}).")

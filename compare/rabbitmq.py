@@ -1,5 +1,6 @@
 """A RabbitMQ cluster on this machine."""
 
+import os
 import socket
 import subprocess
 import time
@@ -18,7 +19,7 @@ class Cluster:
         self.environment = {
             "HOME": str(data), "PATH": f"{prefix}/lib/rabbitmq/sbin:{prefix}/bin:/usr/bin:/bin",
             "LANG": "C.UTF-8", "ERL_EPMD_ADDRESS": "127.0.0.1",
-        }
+        } | {key: os.environ[key] for key in ["RABBITMQ_FEATURE_FLAGS"] if key in os.environ}
         self.ports = {f"n{i}": 5671 + i for i in range(1, nodes + 1)}
         cookie = data / ".erlang.cookie"
         cookie.write_text("compare")
@@ -33,8 +34,8 @@ class Cluster:
         for node in self.ports:
             self.await_port(node)
         self.pids = [int((data / f"{node}.pid").read_text()) for node in self.ports]
-        running = self.evaluate("length(rabbit_nodes:list_running()).")
-        assert running.strip() == str(nodes), f"the cluster has {running} nodes"
+        running, self.has_khepri = self.evaluate("{length(rabbit_nodes:list_running()), rabbit_khepri:is_enabled()}.").strip("{}\n").split(",")
+        assert running == str(nodes), f"the cluster has {running} nodes"
 
     def spawn(self, *command, stdout=subprocess.DEVNULL, **environment):
         return subprocess.Popen(command, env=self.environment | environment, stdout=stdout, text=True)
@@ -86,6 +87,6 @@ class Cluster:
         assert self.spawn("erlc", "-o", self.data, Path(__file__).with_name("retire.erl"), stdout=None).wait() == 0
         self.evaluate(f'erpc:multicall(rabbit_nodes:list_running(), code, load_abs, ["{self.data}/retire"]).')
 
-    def drain(self, leaving, workers):
+    def drain(self, leaving, workers, patience_s):
         """Returns the figures of retire.erl."""
-        return self.evaluate(f"retire:run([{', '.join(map(erlang_name, leaving))}], {workers}).")
+        return self.evaluate(f"retire:run([{', '.join(map(erlang_name, leaving))}], {workers}, {patience_s}).")

@@ -3,16 +3,17 @@
 %% It calls what `rabbitmq-queues grow` and `shrink` call, but for many queues at once, and repeats a step that fails.
 %% Raft says who a queue's members are, since the metadata can lag. See journal/beside-rabbitmq.md.
 -module(retire).
--export([run/2]).
+-export([run/3]).
 
 -define(COPIES, 3).
 
 %% Prints its figures. A queue that does not end with three voters on staying nodes is an error.
-run(Leaving, Workers) ->
+run(Leaving, Workers, PatienceS) ->
     Queues = rabbit_amqqueue:list(),
     Moves = plan(Queues, Leaving),
     Began = os:system_time(millisecond),
-    Failures = lists:append(each(fun({Name, Wanted}) -> move(Name, Wanted, []) end, Moves, Workers)),
+    erlang:send_after(PatienceS * 1000, self(), out_of_patience),
+    Failures = moves(Moves, #{}, Workers),
     Ended = os:system_time(millisecond),
     [] = [amqqueue:get_name(Q) || Q <- rabbit_amqqueue:list(), not is_clear_of(Q, Leaving)],
     Moved = length([N || Q <- Queues, N <- amqqueue:get_nodes(Q), lists:member(N, Leaving)]),
@@ -37,16 +38,29 @@ fill(Nodes, Copies) ->
     {Count, Node} = lists:min([{C, N} || N := C <- maps:without(Nodes, Copies)]),
     fill([Node | Nodes], Copies#{Node := Count + 1}).
 
-%% Maps over moves, so many at a time. Each runs on its newest node, to spread the work.
-each(Fun, Moves, Workers) ->
-    {First, Rest} = lists:split(min(Workers, length(Moves)), Moves),
-    Start = fun({_, [Node | _]} = Move) -> spawn_monitor(Node, fun() -> exit({done, Fun(Move)}) end) end,
-    lists:foreach(Start, First),
-    Results = [begin Result = await(), Start(Move), Result end || Move <- Rest],
-    Results ++ [await() || _ <- First].
+%% Keeps so many moves running, each on its newest node, to spread the work.
+moves([], Running, _) when map_size(Running) == 0 ->
+    [];
+moves([{Name, [Node | _] = Wanted} | Waiting], Running, Workers) when map_size(Running) < Workers ->
+    {Pid, _} = spawn_monitor(Node, fun() -> exit({done, move(Name, Wanted, [])}) end),
+    moves(Waiting, Running#{Pid => {os:system_time(second), Name, Wanted}}, Workers);
+moves(Waiting, Running, Workers) ->
+    receive
+        {'DOWN', _, process, Pid, Reason} when is_map_key(Pid, Running) ->
+            {done, Failures} = Reason,
+            Failures ++ moves(Waiting, maps:remove(Pid, Running), Workers);
+        out_of_patience ->
+            io:format("unfinished: ~b waiting, ~b running~n", [length(Waiting), map_size(Running)]),
+            [explain(Move, Pid) || {Move, Pid} <- lists:sublist(lists:sort([{M, P} || P := M <- Running]), 2)],
+            exit(unfinished)
+    end.
 
-await() ->
-    receive {'DOWN', _, process, _, Reason} -> {done, Result} = Reason, Result end.
+explain({Since, Name, Wanted}, Pid) ->
+    {ok, Q} = rabbit_amqqueue:lookup(Name),
+    {_, Stack} = erpc:call(node(Pid), erlang, process_info, [Pid, current_stacktrace]),
+    io:format("~s for ~b s, to ~w, is ~W, in ~w; its last failure: ~W~n",
+              [element(4, Name), os:system_time(second) - Since, Wanted, catch members(Q), 12, [F || {_, F, _, _} <- Stack],
+               erpc:call(node(Pid), erlang, process_info, [Pid, {dictionary, failure}]), 14]).
 
 %% Takes steps until the queue is on the wanted nodes, and returns the kinds of those that failed.
 move(Name, Wanted, Failures) ->
@@ -55,6 +69,7 @@ move(Name, Wanted, Failures) ->
         done -> Failures;
         {_, ok} -> move(Name, Wanted, Failures);
         {Step, Error} ->
+            put(failure, {Step, Error}),
             timer:sleep(20),
             move(Name, Wanted, [atom_to_list(Step) ++ "/" ++ kind(Error) | Failures])
     end.

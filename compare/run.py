@@ -31,6 +31,7 @@ RABBIT_PREFIX = os.environ.get("RABBIT_PREFIX", REPO / "out/rabbitmq4")
 # RabbitMQ runs at each of these windows, since the one that suits Drover may overload it.
 RABBIT_WINDOWS = os.environ.get("RABBIT_WINDOWS", "64 256 1024").split()
 RABBIT_MOVES = int(os.environ.get("RABBIT_MOVES", 64))  # queues that its drain moves at once
+PATIENCE_S = int(os.environ.get("PATIENCE_S", 300))  # for that drain
 LAB = REPO / "bin/drover-lab"
 WARM_UP_S, STEADY_S = 2, int(os.environ.get("STEADY_S", 15))
 IDLE_QUEUES = [int(count) for count in os.environ.get("IDLE_QUEUES", "500 5000").split()]
@@ -119,13 +120,15 @@ def rabbitmq_saturate():
 
 
 def rabbitmq_drain():
+    born = time.time()
     cluster = rabbitmq.Cluster(RABBIT_PREFIX, DATA, nodes=12, schedulers=max(2, os.cpu_count() // 8))
     cluster.load_retire()
     leaving, record, before_s = ["n6", "n12"], DATA / "drain.json", 6
     load, start = begin(load_on(cluster, "--scenario", REPO / "compare/drain.yaml", "--duration=15m",
                                 "--leaving", ",".join(leaving), "--json", record))
+    print(f"rabbitmq khepri={cluster.has_khepri} loaded_after_s={start - born:.0f}", flush=True)
     sleep_until(start + before_s)
-    figures = cluster.drain(leaving, RABBIT_MOVES)
+    figures = cluster.drain(leaving, RABBIT_MOVES, PATIENCE_S)
     began, ended = (int(ms) / 1000 for ms in re.search(r"began_ms=(\d+) ended_ms=(\d+)", figures).groups())
     time.sleep(1)
     load.send_signal(signal.SIGINT)

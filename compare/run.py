@@ -35,7 +35,7 @@ PATIENCE_S = int(os.environ.get("PATIENCE_S", 300))  # for that drain
 LAB = REPO / "bin/drover-lab"
 WARM_UP_S, STEADY_S = 2, int(os.environ.get("STEADY_S", 15))
 IDLE_QUEUES = [int(count) for count in os.environ.get("IDLE_QUEUES", "500 5000").split()]
-REST_S, HANG_S = int(os.environ.get("REST_S", 20)), int(os.environ.get("HANG_S", 20))
+REST_S, HANG_S = int(os.environ.get("REST_S", 30)), int(os.environ.get("HANG_S", 12))
 
 # The shapes repeat the scenarios', for the NATS load's sake.
 SATURATE = {
@@ -49,7 +49,7 @@ SHOWN = {
 SHOWN_OF_A_DRAIN = {
     "declare_s": "declare_s", "done_s": "done_s", "moved_copies": "moved", "during_staying_worst5s_p99_ms": "worst5s_p99",
     "during_staying_stall_ms": "stall", "during_staying_nacks": "during_nacks", "during_p99_ms": "during_p99",
-    "during_stall_ms": "anyones_stall", "failed_steps": "failed_steps",
+    "during_stall_ms": "anyones_stall",
 }
 SHOWN_OF_A_HANG = {"before_rate": "in", "before_p99_ms": "p99", "violations": "violations", "hung_threads": "hung_threads"} | {
     f"{period}_{figure}": f"{period}_{figure}" for period in ("during", "after")
@@ -130,6 +130,8 @@ def rabbitmq_drain():
     sleep_until(start + before_s)
     figures = cluster.drain(leaving, RABBIT_MOVES, PATIENCE_S)
     began, ended = (int(ms) / 1000 for ms in re.search(r"began_ms=(\d+) ended_ms=(\d+)", figures).groups())
+    # The load may now wait minutes for an answer that never comes, so the time is not kept for its report.
+    print(f"rabbitmq moved done_s={ended - began:.1f}", figures.splitlines()[0], flush=True)
     time.sleep(1)
     load.send_signal(signal.SIGINT)
     text = load.communicate()[0]

@@ -99,6 +99,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [cpu](cpu.md) | waking threads, and fresh memory |
 | [saturated-cpu](saturated-cpu.md) | a quota of entries that gained nothing, and what limits each target for rate and CPU |
 | [beside-rabbitmq-4-2](beside-rabbitmq-4-2.md) | rates at three windows, and a drain, beside RabbitMQ 4.2.5 |
+| [beside-rabbitmq](beside-rabbitmq.md) | a hung disk and idle memory beside RabbitMQ 4.2.5, and the attempts to time its drain |
 | [bounded-turns](bounded-turns.md) | a burst to thousands of queues waits at its gateway |
 | [cost-of-a-message](cost-of-a-message.md) | short chores, paced rounds and lent buffers; why a single message still costs five times its floor; adds to [one-thread](one-thread.md) and [bounded-turns](bounded-turns.md) |
 | [tail-of-a-message](tail-of-a-message.md) | Boarding by a queue's rhythm, early collections, a broadcast's debt, transactions' questions, and every target of a message with its roofline; overturns "boarding is the cause of the p99" |

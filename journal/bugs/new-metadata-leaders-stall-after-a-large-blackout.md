@@ -39,8 +39,10 @@ These followed. Each has a test that fails without it.
 | change | why |
 |---|---|
 | A turn takes a break every 100 ms, in which its output leaves. The metadata's leader sends its heartbeats then, with the wait of its unread frames as its lag. | Its peers already waited up to 5 s for a node that says that it lags, but a leader in a long turn could not say so. |
-| A lease and a lookup wait 25 s for a leader that is in reach, as a command did. A grant that has lapsed on its way is asked for again. | A lease failed after 10 s whatever the cause, and its publishes were nacked. A lookup was patient only on a node that had lately had another answered, which none has after a blackout. |
 | A question about a queue that nobody has reported makes no track. | Each made one, which every status and each second's look for warnings then visited. |
+
+[Leases and lookups also waited 25 s](../leases-wait-for-a-slow-leader.patch) for a leader that was only slow. We took that back, since v0.6.0 promises a nack after about 10 s.
+Both good blackouts at full size ran with it. In the last, no publish waited over 9.2 s, so it was not needed there. In the one before, some waited 18 s, and might have been nacked.
 
 The first plan was to cut the turn short and fire all timers. But a late timer is how the mesh, the sessions and the logins each learn that frames lie unread.
 With timers on time, they would have judged silent peers, let a consumer overtake its messages, and admitted a revoked user. So timers still wait, and only the heartbeats do not.
@@ -48,7 +50,7 @@ With timers on time, they would have judged silent peers, let a consumer overtak
 ## Test
 
 `base/loop`: `TestAFloodOfEventsIsTakenWithBreaksAndBeforeAnyTimer`. `core`: `TestTheMetadatasLeaderKeepsItsTermThroughALongTurnButNotAnEndlessOne`.
-`net/peer`: `TestANodeThatSaysThatItIsBehindIsAwaitedAndDoesNotBlameItsDisk`. `control/controller`: `TestALookupAndALeaseOutlastMetadataThatIsSlowButNotGone` and `TestQuestionsAboutUnreportedQueuesLeaveNoTracks`.
+`net/peer`: `TestANodeThatSaysThatItIsBehindIsAwaitedAndDoesNotBlameItsDisk`. `control/controller`: `TestQuestionsAboutUnreportedQueuesLeaveNoTracks`.
 
 `control/controller`: `TestQuestionsThatTimeOutDoNotGetPastTheWindow`, `TestAllWhoWaitForANewLeadersStatusShareOne` and `TestAFloodOfLeasesOnALargeExchangeIsGrantedOverManyTurns` failed without their bounds. The third row has no test.
 `TestANodeThatKeepsChangingWaitsForTheLeaderAndThenReportsTheLatest`, `TestReportsYieldToWorkThatClientsWaitFor` and `TestNodesThatAreStillStartingGetTheirGroupsQuicklyFromASecondLeader` are for the window.

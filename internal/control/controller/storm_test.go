@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
-	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/net/peer"
 )
@@ -292,24 +291,6 @@ func BenchmarkDeclareStorm(b *testing.B) {
 					b.Logf("then lookups: %+v", r.lookupStorm(clients, queues))
 				}
 			})
-		}
-	}
-}
-
-// Either error would cost a client its publish or its connection.
-func TestALookupAndALeaseOutlastMetadataThatIsSlowButNotGone(t *testing.T) {
-	for slowFor, isRefused := range map[time.Duration]bool{18 * time.Second: false, time.Hour: true} {
-		r := newRig(t, 1, 9, 3)
-		r.declare(1)
-		r.converge(5 * time.Second)
-		h, began := r.bystander(), r.world.Now()
-		r.commitLag = func() time.Duration { return max(began+slowFor-r.world.Now(), 0) }
-		var errs []error
-		h.feed.LookupFresh("/", "q0", func(_ *meta.Queue, err error) { errs = append(errs, err) })
-		h.feed.Lease("/", "amq.direct", func(_ *feed.Route, err error) { errs = append(errs, err) })
-		r.until("both answers", 26*time.Second, func() bool { return len(errs) == 2 })
-		if (errs[0] != nil) != isRefused || (errs[1] != nil) != isRefused {
-			t.Errorf("metadata that is slow for %v gives %v", slowFor, errs)
 		}
 	}
 }

@@ -20,7 +20,7 @@ import (
 const (
 	// callTimeout spans an election, and the lease that a new leader waits out.
 	callTimeout = 10 * time.Second
-	// A command, a lookup, a lease or a list waits up to overtimeMax longer while the metadata is slow and not gone:
+	// A command, a lookup or a list waits up to overtimeMax longer while the metadata is slow and not gone:
 	// that is, unless it has had no leader for leaderlessMax. The API gives up after 30 s.
 	overtimeMax   = 15 * time.Second
 	leaderlessMax = 5 * time.Second
@@ -52,6 +52,8 @@ type calls struct {
 	sweepTimer *loop.Timer
 	// hopeUntil is leaderlessMax after a sweep last found a leader in reach.
 	hopeUntil time.Duration
+	// lookedUpAt is when a lookup was last answered. While that goes on, the others are only waiting in line.
+	lookedUpAt time.Duration
 	// moment is the last that a leader has named. It had passed by momentHeardAt.
 	moment        protocol.Moment
 	momentHeardAt time.Duration
@@ -232,10 +234,10 @@ func hasADownNode(cl *meta.Cluster) bool {
 	return cl != nil && slices.ContainsFunc(cl.Nodes, func(n meta.Node) bool { return n.Down && !n.Departing() })
 }
 
-// expired is more patient where an error would leave its sender in doubt, cost a client its publish or its connection, or waste the parts of a list.
+// expired is more patient where an error would leave its sender in doubt, cost an AMQP client its connection, or waste the parts of a list.
 func (c *Client) expired(k *call, now time.Duration) bool {
 	op := k.request.Op
-	isPatient := op == protocol.Do || op == protocol.LookupFresh || op == protocol.Lease || op == protocol.Queues && k.request.Query.Part
+	isPatient := op == protocol.Do || op == protocol.Queues && k.request.Query.Part || op == protocol.LookupFresh && now-c.lookedUpAt < callTimeout
 	if isPatient && k.refusal == nil && now < c.hopeUntil {
 		return now >= k.deadline+overtimeMax
 	}
@@ -280,7 +282,9 @@ func (c *Client) onReply(from ident.Node, r *protocol.Reply) {
 		c.sendCall(k)
 		return
 	}
-	c.pending.Delete(r.ID)
+	if c.pending.Delete(r.ID); k.request.Op == protocol.LookupFresh {
+		c.lookedUpAt = c.loop.Now()
+	}
 	if r.Err != nil && r.Err.Kind == meta.Unavailable {
 		// The refusal is remembered under the old ID, so the next try needs a new one.
 		k.refusal, k.resendAt = r.Err, 0

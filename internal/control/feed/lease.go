@@ -152,7 +152,7 @@ func (c *Client) serveWaiters(key meta.Name, l *lease, count int, err error, dea
 		err = errStopping
 	}
 	if err == nil && !l.valid(now) {
-		if count > 0 && now < deadline+overtimeMax {
+		if count > 0 && now < deadline {
 			c.askLease(key, l, deadline)
 			return
 		}

@@ -12,7 +12,7 @@ One machine cannot answer these, since its nodes share cores, a disk and a loopb
 ## The whole target
 
 The machines and the load are [those of the earlier runs](where-the-time-goes.md#the-machines): 56 of 8 cores with five cells, a million queues, 200,000 connections and 400 MiB of backlog, since a disk has 8 GiB. The clients had 2 to 4 cores each.
-Two leavers and one newcomer were frozen as the drain began. Each row is one run. The p99 is that of the worst 5 s, through staying nodes, and in the drain it includes the elections.
+Two leavers and one newcomer were frozen as the drain began. Each row is one run. The p99 is that of the worst 5 s. In the drain it is for the staying nodes' clients, and includes the elections.
 
 | build | a second | CPU withheld: median; worst | a bare round trip: median; p99 | done, s | the queues' copies have moved, s | median before, ms | p99 before; in the drain, ms | confirmed |
 |---|---|---|---|---|---|---|---|---|
@@ -45,7 +45,7 @@ After the drain, the frozen nodes were thawed, and every machine lost its power 
 | `192ef800` | 0 | 1 | Publishes were taken from 4 s after the start, and waited up to 9.2 s. The median was back to normal after 13 s, and the p99 after 15 s. The longest stall was 16.9 s, the outage included. |
 
 So the first fixes had not worked, and the next one made it worse: a leader that stayed in office took ever more reports. [A window for reports](a-window-for-reports.md) ended that. The target of 3 s is missed.
-The last two runs let leases wait 25 s, [which the release does not](bugs/new-metadata-leaders-stall-after-a-large-blackout.md). In the last, one node refused 330 reconnections at its limit of 10,000.
+The last two runs let leases wait 25 s, [which the release does not](bugs/new-metadata-leaders-stall-after-a-large-blackout.md). In the last, two nodes refused 330 reconnections at their limit of 10,000.
 
 ## The headline
 
@@ -77,7 +77,7 @@ An earlier run of `8bc5ace1` had three zones by my mistake, so that eight nodes 
 [Twelve machines](twelve-machines.md) had 250,000 queues, 48,000 connections, 120,000 messages a second and 8 GB of backlog. One zone of four was frozen, and four new machines started 10 s later. This is one run of `13c19b4a`, with 8% of the median node's CPU withheld.
 
 Every queue had three copies **36.5 s** after they started, as verified on every node. Each took 2.3 GB. The target is 180 s for about 60 GB a node, which at this rate would take about 15 minutes, so this does not show that it is met.
-Nine tenths of the bytes went in 12 s, at about 180 MB/s for each newcomer. The last 18 s went to twenty queues, and the last receiver was one machine.
+About 85% of the bytes went in 12 s, at about 180 MB/s for each newcomer. The last 18 s went to twenty queues, and the last receiver was one machine.
 
 Nothing was lost of 19.5 million. The staying nodes' p99 reached 5.8 s, while the frozen zone's 16,000 clients reconnected among the moves and the metadata changed its leader.
 

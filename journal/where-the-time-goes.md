@@ -159,7 +159,7 @@ Both were verified on every node. The check of the end has changed since the fir
 | | receive | 15 | 3.3 | 3.4 | 8.5 | 1.7 | 13 | 0% | 15% | 85% |
 | | erase | 6 | 7.7 | 9.4 | 9.4 | 1.3 | 7 | 26% | 7% | 67% |
 
-What stands in the way now:
+[Later runs](real-machines-for-v0.7.0.md) showed that the first two of these were wrong readings. What seemed to stand in the way then:
 
 1. **The pace, still.** At a fifth of the rate the drain raised the p99 by only 1.3 times, so there was room. Leaders waited for their scheduler for 43% of the time.
 2. **The hung newcomer.** Its share was blocked until the sixth or eighth second.

@@ -68,6 +68,8 @@ Then came [births on shelves](births.md), [shared links](trunks.md), [one pace f
 - One rolled v0.5.0 through v0.6.0 to `dfbe1503` under load and faults, and back, in 15 scenes with 323,000 confirms. It saw no loss or nack, and [three faults of the roll](bugs/README.md), which are fixed. Directories and backups of every release opened whole.
 - The fifth check of MQTT passed `af49dcf0`, with 34 faults, 67,000 acknowledged publishes and 2,666 wills. It did not try TLS, tokens, upgrades or high rates.
 - A third reader moved an application and retired a rack from the manual, and guessed three times, rightly. Those pages were mended.
+- The last one played 25 drains at `29feeec8` and `860b1e4f`, nine of them at 48 nodes and the rest on dense ones, with 713,000 confirms and files in memory. It saw no loss and no stuck drain, and found the drained node on an old disk.
+  Four of its listings missed a copy while moves ran. They ask one node after another, so that is expected, and with moves paused three of three were whole. Once a starved leader of the metadata stalled for 28 s as a backup began, which was not traced.
 - An independent check of `3ab8743b` played seven drains of 48 nodes, and idle queues with the older features. It saw no loss, and found [one wrong answer](bugs/repaired-disk-stays-old.md).
 - Another played drains of 48 nodes, of dense nodes and of machines with cells at `8e0d1eac`, with 660,000 confirms. It saw no loss, and found that returning leaver. TTLs came up to 64 s late once, across two blackouts on starved cores, and a run aimed at that did not repeat it.
 - The whole promise check ran just before `5f8541a8`, with seed 30917. We ran it beside CI by mistake, at a load of up to 775. 223 promises held, and three of time broke: delays came up to 29 s late (P74),

@@ -3,7 +3,7 @@
 **Question.** [The last comparison](beside-rabbitmq-4-2.md) had no time for RabbitMQ 4.2.5's drain. What is it, with the best method that we can give it? And how do the two compare at rest, and beside a disk that hangs?
 
 **Answer.** RabbitMQ's clients do not notice a hung disk at all, and Drover's wait up to 0.46 s once. An idle copy takes 11 to 20 KiB in Drover, and 100 in RabbitMQ.
-**RabbitMQ's drain still has no time at full size.** That is the fault of our measuring, and no evidence that it does not drain.
+**RabbitMQ's drain still has no time at full size.** Three runs of five minutes each gave none, and we do not know whether RabbitMQ or our script is at fault. Drover took 1.2 to 1.4 s in turn with them.
 
 RabbitMQ 4.2.5 came from conda-forge, with quorum queues, balanced leaders and no busy waiting. Drover was `61b456d6`, with its defaults. Bodies have 1 KiB.
 
@@ -78,6 +78,22 @@ None had a violation. The last one refuted our guess that a busy queue cannot be
 Runs 5 and 6 were to report an unfinished drain after 22 s, which fell before the limit, and neither did. So their drains may have ended within 22 s, which would be RabbitMQ's best time yet.
 The load waits up to 75 s for unanswered publishes at its end, which would explain the silence. This is an inference, and no figure: the report itself may have hung.
 
-The script now prints the drain's time at once. To finish the comparison, allow five minutes for each run, and try `RABBIT_MOVES` of 16, 64 and 256, and both metadata stores:
+### With five minutes for each run
 
-    for run in 1 2 3; do compare/run.py drover-drain rabbitmq-drain; done
+The script now prints the drain's time as soon as `retire.erl` returns. Both ran in turn from `3d616cef`, on a 32-core machine that did nothing else. RabbitMQ had Khepri, and moved 64 queues at once.
+
+    for run in 1 2 3; do for case in drover-drain rabbitmq-drain; do PATIENCE_S=200 timeout -s KILL 300 compare/run.py $case; done; done
+
+| round | | done, s | copies moved | worst 5 s of p99, ms | p99 before, ms | longest stall, ms | the load began after, s | CPU withheld, s |
+|---|---|---|---|---|---|---|---|---|
+| 1 | Drover | 1.31 | 1,513 | 8.8 | 6.3 | 19 | | 0.19 |
+| 1 | RabbitMQ | cut off at 300 s | | | | | 64 | 0.83 |
+| 2 | Drover | 1.23 | 1,511 | 8.8 | 6.0 | 17 | | 0.09 |
+| 2 | RabbitMQ | cut off at 300 s | | | | | 60 | 0.80 |
+| 3 | Drover | 1.44 | 1,505 | 6.3 | 9.2 | 18 | | 0.03 |
+| 3 | RabbitMQ | cut off at 300 s | | | | | 62 | 1.35 |
+
+Drover had no violation, and no nack for the clients of staying nodes. RabbitMQ's runs used about six of the 32 cores on average, and their messages were never checked.
+
+**These runs undo the inference above.** The drain's command had about 230 s each time, and returned neither a time nor the report of an unfinished drain, which was due after 200 s. So the silence does not come from the load's last wait.
+**Nor is 230 s a lower bound for RabbitMQ.** The command also plans the moves and checks the result, and it could be stuck in either.

@@ -42,3 +42,17 @@ We compared each measured commit with the release, and kept a figure only if the
 ## Not run
 
 There was no time on the quiet machine for `drain-rack`, `drain-rack-dead`, the two saturated scenarios, `replace-deep-dead` or `dense-power-cut`.
+
+## Saturation
+
+These runs are of the release itself, in turn with v0.5.0 and in this order, with `--set steady=5s --set settle=0s`. None had a violation. The host calmed down as they went, so they do not show which is faster.
+In the last pair, with equal CPU withheld, the two are level. The target of 1.3 times is missed. With 1,000 queues, v0.7.0 used about 30% more memory in each pair, which was not traced.
+
+| release | CPU withheld; used, s | one queue: a second; p99, ms; µs; MiB | 1,000 queues: the same |
+|---|---|---|---|
+| v0.5.0 | 114; 160 | 138,000; 160; 33; 1,375 | 132,000; 651; 103; 3,836 |
+| v0.7.0 | 101; 175 | 151,000; 65; 33; 1,146 | 178,000; 367; 80; 4,785 |
+| v0.5.0 | 90; 178 | 171,000; 62; 29; 1,372 | 226,000; 231; 66; 3,669 |
+| v0.7.0 | 51; 206 | 197,000; 52; 28; 1,006 | 272,000; 239; 63; 5,036 |
+| v0.5.0 | 45; 212 | 222,000; 47; 25; 1,552 | 304,000; 150; 58; 2,740 |
+| v0.7.0 | 44; 213 | 212,000; 45; 26; 966 | 301,000; 150; 58; 3,560 |

@@ -41,7 +41,7 @@ We compared each measured commit with the release, and kept a figure only if the
 
 ## Not run
 
-There was no time on the quiet machine for `drain-rack`, `drain-rack-dead`, the two saturated scenarios, `replace-deep-dead` or `dense-power-cut`.
+There was no time on the quiet machine for `drain-rack`, `drain-rack-dead`, `replace-deep-dead` or `dense-power-cut`.
 
 ## Saturation
 

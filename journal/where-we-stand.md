@@ -42,7 +42,8 @@ Then came [births on shelves](births.md), [shared links](trunks.md), [one pace f
 7. A million queues take [75 to 81 s to import](births.md), and about 100 s to declare.
 8. 4,000 clients with a password each need about a minute if they all come to one node, or after a blackout. [An untried design](logins-after-a-move.md) might cure the first without trusting another node.
 9. A policy for all queues, a vhost's deletion and `migrate` wake every idle queue that they cover.
-10. The stalls in the known issues, which had no work.
+10. [RabbitMQ 4.2.5 still has no time](beside-rabbitmq.md) for our drain, and Pulsar was not tried.
+11. The stalls in the known issues, which had no work.
 
 ## Not checked by anybody else
 
@@ -103,3 +104,4 @@ These are three runs each of `100k-drain-rack` on one 32-core machine, with `5c0
 | `f577ab50` | 1,969 | failed, under load: three tests that their changes had outdated, and a build whose cache we had trimmed under it |
 | `b630048d` | 1,387 | passed |
 | `dfbe1503` | 1,325 | failed: a small node reached its memory limit, since a vhost's deletion was not bounded in bytes |
+| `192ef800` | 2,033 | failed, under a load of 200: a seed whose fix had not landed yet, and two tests in which RabbitMQ 3 did not start within 90 s |

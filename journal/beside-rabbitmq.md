@@ -3,7 +3,7 @@
 **Question.** [The last comparison](beside-rabbitmq-4-2.md) had no time for RabbitMQ 4.2.5's drain. What is it, with the best method that we can give it? And how do the two compare at rest, and beside a disk that hangs?
 
 **Answer.** RabbitMQ's clients do not notice a hung disk at all, and Drover's wait up to 0.46 s once. An idle copy takes 11 to 20 KiB in Drover, and 100 in RabbitMQ.
-**RabbitMQ's drain still has no time at full size.** Three runs of five minutes each gave none, and we do not know whether RabbitMQ or our script is at fault. Drover took 1.2 to 1.4 s in turn with them.
+**RabbitMQ's drain still has no time at full size.** Three runs of five minutes each gave none, while Drover took 1.2 to 1.4 s in turn with them. Our script had a flaw in those runs, and some of RabbitMQ's nodes answer slowly in our setup for a reason that we have not found. So this is no measure of RabbitMQ.
 
 RabbitMQ 4.2.5 came from conda-forge, with quorum queues, balanced leaders and no busy waiting. Drover was `61b456d6`, with its defaults. Bodies have 1 KiB.
 
@@ -96,4 +96,19 @@ The script now prints the drain's time as soon as `retire.erl` returns. Both ran
 Drover had no violation, and no nack for the clients of staying nodes. RabbitMQ's runs used about six of the 32 cores on average, and their messages were never checked.
 
 **These runs undo the inference above.** The drain's command had about 230 s each time, and returned neither a time nor the report of an unfinished drain, which was due after 200 s. So the silence does not come from the load's last wait.
-**Nor is 230 s a lower bound for RabbitMQ.** The command also plans the moves and checks the result, and it could be stuck in either.
+**Nor is 230 s a lower bound for RabbitMQ.** Our script held the moves up, as the next run showed.
+
+### Where it waits
+
+With [a patch](rabbitmq-drain-without-waiting.patch), `retire.erl` prints its progress. Two more runs of RabbitMQ alone followed, both on a busy host. About 1,400 queues had to move.
+
+| moves are started with | the load began after, s | result | CPU withheld, s |
+|---|---|---|---|
+| `spawn_monitor`, as above | 75 | cut off at 135 s. 31 moves began in about 20 s, and three samples found 1, 10 and 3 running, in place of 64 | 134 |
+| `spawn_request` | 69 | gave up after 80 s of moves, with 64 running and 1,134 not begun | 81 |
+
+**The script's flaw.** `spawn_monitor` waits for the other node's answer, and every sample after the planning found the script there. It looks at its time limit only when 64 moves are running or all have begun, which would explain its silence. `spawn_request` does not wait, and the report now comes.
+
+**What remains.** In all six samples of the second run, `n5`, `n6`, `n10` and `n12` did not answer an empty call from `n1` within 0.5 s. That includes the first sample, **before any move had begun.** In both runs the planning was still listing the running nodes after 10 s.
+So the cluster is unwell under the load alone, and only about three moves begin in a second. We do not know why. The next step is to time calls between the nodes without a drain, and with more than four schedulers for each.
+The patched script has not yet run a drain to its end, at any size, so `compare/` still has the flaw.

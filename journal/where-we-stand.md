@@ -66,6 +66,8 @@ Then came [births on shelves](births.md), [shared links](trunks.md), [one pace f
 
 ## The last checks
 
+- **The whole promise check of v0.7.0 itself, with seed 41277, held 223 promises and broke three of time.** A slow disk was not named within a minute (P61), four delayed messages were late, one by 13 s (P74), and consumers had not caught up after 20 s (P99).
+  The load was 440, since I let the release's builds run beside it. Their three acts held with the same build and seed, at a higher priority and a load of about 80. P99 has now broken in three whole runs, and P74 in two, and neither was ever traced. So the load is likely, and not proved.
 - One rolled v0.5.0 through v0.6.0 to `dfbe1503` under load and faults, and back, in 15 scenes with 323,000 confirms. It saw no loss or nack, and [three faults of the roll](bugs/README.md), which are fixed. Directories and backups of every release opened whole.
 - The fifth check of MQTT passed `af49dcf0`, with 34 faults, 67,000 acknowledged publishes and 2,666 wills. It did not try TLS, tokens, upgrades or high rates.
 - A third reader moved an application and retired a rack from the manual, and guessed three times, rightly. Those pages were mended.

@@ -86,6 +86,7 @@ func TestRetireARack(t *testing.T) {
 		return n.Live && n.Clients == 0
 	})
 	running.Terminate(patience)
+	s.has(s.run("drover inspect", running.DataDir()), p.quotes(t, "0 copies"))
 	s.run("drover remove --rack r3")
 	s.awaitWhole(5)
 
@@ -96,6 +97,10 @@ func TestRetireARack(t *testing.T) {
 		t.Fatal(s.Report.Violations)
 	}
 	s.run("drover set-aside list")
+
+	s.fill["NAME"] = dead.Name
+	s.run("drover admit NAME")
+	s.awaitWhole(6)
 	s.finish()
 }
 

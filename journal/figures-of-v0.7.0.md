@@ -41,7 +41,7 @@ We compared each measured commit with the release, and kept a figure only if the
 
 ## Not run
 
-There was no time on the quiet machine for `drain-rack`, `drain-rack-dead`, `replace-deep-dead` or `dense-power-cut`.
+There was no time on the quiet machine for `drain-rack`, `replace-deep-dead` or `dense-power-cut`.
 
 ## Saturation
 
@@ -56,3 +56,7 @@ In the last pair, with equal CPU withheld, the two are level. The target of 1.3 
 | v0.7.0 | 51; 206 | 197,000; 52; 28; 1,006 | 272,000; 239; 63; 5,036 |
 | v0.5.0 | 45; 212 | 222,000; 47; 25; 1,552 | 304,000; 150; 58; 2,740 |
 | v0.7.0 | 44; 213 | 212,000; 45; 26; 966 | 301,000; 150; 58; 3,560 |
+
+## A rack with dead nodes
+
+[The manual](../docs/performance.md#retiring-a-rack) has three runs of `drain-rack-dead` with the release itself, in turn with v0.5.0. None had a violation. In the calmest pair the two were level, at 2.6 and 2.5 s.

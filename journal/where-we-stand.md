@@ -1,6 +1,6 @@
 # Where we stand
 
-As of 2027-01-10. v0.7.0 is the latest release, with cluster version 6, and [the changelog](../CHANGELOG.md) names its commit. It serves only beside a finalized v0.6.0, and has not been tagged or published.
+As of 2027-01-10. v0.7.0 is the latest release, with cluster version 6, and [the changelog](../CHANGELOG.md) names its commit. It serves only beside a finalized v0.6.0, passed `make upgrade-test` and `release/check.sh`, and has not been tagged or published.
 [The index](bugs/README.md) lists every bug, and the [known issues](../docs/known-issues.md) the open ones. [The figures](../docs/performance.md) list the targets for speed that are missed.
 [The record of v0.5.0](standing-at-v0.5.0.md) has older leads, and the fixes that were taken back.
 
@@ -107,3 +107,4 @@ These are three runs each of `100k-drain-rack` on one 32-core machine, with `5c0
 | `b630048d` | 1,387 | passed |
 | `dfbe1503` | 1,325 | failed: a small node reached its memory limit, since a vhost's deletion was not bounded in bytes |
 | `192ef800` | 2,033 | failed, under a load of 200: a seed whose fix had not landed yet, and two tests in which RabbitMQ 3 did not start within 90 s |
+| `edfd53d7` | | failed: a runbook had gained two commands that its scene did not play. The next commits play them |

@@ -125,7 +125,7 @@ func startMover(t *testing.T, from, to side, args ...string) *mover {
 // finish waits for the mover. That gives up by itself if it makes no progress, unless it holds a last attempt.
 func (m *mover) finish(t *testing.T, wantCode int) (a account) {
 	t.Helper()
-	defer time.AfterFunc(10*time.Minute, func() { _ = m.Process.Kill() }).Stop() // Its log then says why it waited.
+	defer time.AfterFunc(10*time.Minute, func() { _ = m.Process.Signal(syscall.SIGQUIT) }).Stop() // Its log then shows where it waited.
 	<-m.exited
 	if code := m.ProcessState.ExitCode(); code != wantCode {
 		t.Fatalf("the mover exited with %d, not %d:\n%s%.3000s", code, wantCode, &m.log, &m.out)

@@ -53,6 +53,7 @@ Then came [births on shelves](births.md), [shared links](trunks.md), [one pace f
 
 ## Leads
 
+- **`TestRabbitMQ4CutOver` can fail CI,** since [the mover once hung after an interrupt](migrate-hangs-after-an-interrupt.md).
 - `TestKeys` can draw three keys with long pauses. It failed so once, and 200 seeds have passed since.
 - `TestAFirstCellThatKeepsItsClientsShares…` and `TestNoTurnGrowsWithTheNumberOfQueues` failed on a crowded machine, and were changed. Both causes are inferred.
 - In two of three drains of 200,000 MQTT sessions, the p99 of PUBACK was 2 s.
@@ -107,4 +108,4 @@ These are three runs each of `100k-drain-rack` on one 32-core machine, with `5c0
 | `b630048d` | 1,387 | passed |
 | `dfbe1503` | 1,325 | failed: a small node reached its memory limit, since a vhost's deletion was not bounded in bytes |
 | `192ef800` | 2,033 | failed, under a load of 200: a seed whose fix had not landed yet, and two tests in which RabbitMQ 3 did not start within 90 s |
-| `edfd53d7` | | failed: a runbook had gained two commands that its scene did not play. The next commits play them |
+| `edfd53d7` | | failed: a runbook had gained two commands that its scene did not play, which the next commits do. And [the mover hung once](migrate-hangs-after-an-interrupt.md), which is open |

@@ -52,7 +52,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [twelve machines](twelve-machines.md) | the p99 at the target's load for a node on real machines, with a drain, a lost zone and a power cut |
 | [real machines, for v0.7.0](real-machines-for-v0.7.0.md) | the whole target, its blackout, the headline beside a raw copy, and a zone that is replaced |
 | [the customer's scripts](the-customers-scripts.md) | all 522 against the candidate for v0.7.0, with a verdict on each that did not pass |
-| [a mover that hung](migrate-hangs-after-an-interrupt.md) | an open bug without a cause: `migrate --follow` once did not end after an interrupt |
+| [a mover that hung](migrate-hangs-after-an-interrupt.md) | mended in part: `migrate --follow` once did not end after an interrupt |
 | [one pace for moves](one-pace-for-moves.md) | shelves and single queues share one rate, which follows the tail of the confirms; the tail of a drain; each missed row's roofline |
 | [the end of a drain](the-end-of-a-drain.md) | a trace at full size: the metadata's leader was the limit, and not the pace; shelves report less; the metadata's own move |
 | [where the time goes](where-the-time-goes.md) | the main job at full size: its limit, its phases and its tail |

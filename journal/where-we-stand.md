@@ -108,4 +108,4 @@ These are three runs each of `100k-drain-rack` on one 32-core machine, with `5c0
 | `b630048d` | 1,387 | passed |
 | `dfbe1503` | 1,325 | failed: a small node reached its memory limit, since a vhost's deletion was not bounded in bytes |
 | `192ef800` | 2,033 | failed, under a load of 200: a seed whose fix had not landed yet, and two tests in which RabbitMQ 3 did not start within 90 s |
-| `edfd53d7` | | failed: a runbook had gained two commands that its scene did not play, which the next commits do. And [the mover hung once](migrate-hangs-after-an-interrupt.md), which is open |
+| `edfd53d7` | 1,484 | failed: a runbook had gained two commands that its scene did not play, which the next commits do. And [the mover hung once](migrate-hangs-after-an-interrupt.md) |

@@ -25,9 +25,14 @@ const (
 	dialPatience = 10 * time.Second
 	// releasePatience lets the source clear up after a channel or a connection that has just closed.
 	releasePatience = 5 * time.Second
+	// answerPatience outlasts a broker's own timeouts, which end with an error that says more.
+	answerPatience = 90 * time.Second
 )
 
-var errUnreachable = errors.New("no node takes a connection")
+var (
+	errUnreachable = errors.New("no node takes a connection")
+	errUnanswered  = errors.New("the broker has not answered a question about the queue")
+)
 
 // Broker is one end of a migration.
 type Broker struct {
@@ -129,12 +134,28 @@ func (l *link) close() {
 // inspect counts a queue's consumers, and its messages that none of them holds.
 func (l *link) inspect(ctx context.Context, q *queue) (state amqp091.Queue, _ error) {
 	err := retry(ctx, func() error {
-		ch, err := l.keptChannel(q.VHost)
-		if err == nil {
-			state, err = look(ch, q.Name)
+		var err error
+		if state, err = l.lookInTime(q); errors.Is(err, errUnanswered) { // This does not wait for retry, which an interrupt ends.
+			state, err = l.lookInTime(q)
 		}
 		return err
 	})
+	return state, err
+}
+
+// lookInTime ends the connection if the broker does not answer, since the library would wait for ever.
+func (l *link) lookInTime(q *queue) (amqp091.Queue, error) {
+	ch, err := l.keptChannel(q.VHost)
+	if err != nil {
+		return amqp091.Queue{}, err
+	}
+	socket := l.socket
+	timer := time.AfterFunc(answerPatience, func() { _ = socket.Close() })
+	state, err := look(ch, q.Name)
+	if !timer.Stop() {
+		l.close()
+		return amqp091.Queue{}, errUnanswered
+	}
 	return state, err
 }
 

@@ -28,6 +28,8 @@ type env struct {
 	isFourth bool
 	// isFifth says the same of version.Fifth and fifthFormat. It implies isFourth.
 	isFifth bool
+	// isSeventh says the same of version.Seventh and seventhFormat. It implies isFifth.
+	isSeventh bool
 }
 
 // A Watcher is told what Apply does. Either function may be nil, and must not call the Queue.
@@ -57,6 +59,9 @@ func (e *env) IsFourth() bool { return e.isFourth }
 
 // IsFifth reports whether the queue follows the rules of version.Fifth, and so outlasts its deliveries.
 func (e *env) IsFifth() bool { return e.isFifth }
+
+// IsSeventh reports whether the queue has had an entry of version.Seventh.
+func (e *env) IsSeventh() bool { return e.isSeventh }
 
 // DeadAtHand is how many dead messages a Spill leaves at hand. One that Outflow.At has
 // given among the first so many is therefore never hidden again.

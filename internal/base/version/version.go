@@ -27,24 +27,26 @@ const (
 	Fifth
 	// Sixth is the version of v0.7.0.
 	Sixth
+	// Seventh is the version of v0.8.0.
+	Seventh
 )
 
 // OldestServed is the oldest version under which this binary serves clients. It is that of the previous release.
 // Under an older one a node only replays its logs, and waits for the upgrade to be finalized.
-const OldestServed = Fifth
+const OldestServed = Sixth
 
 // ErrOutdated says why a node takes no clients under such a version, and what the operator can do.
 var ErrOutdated = errors.New("this release rolls only from a finalized " + oldestServedRelease + ", and the cluster is older. " +
 	"Go back, roll to each release in turn up to " + oldestServedRelease + ", and finalize each; or stop every node and start them all with this release")
 
 // oldestServedRelease is the release that brought OldestServed.
-const oldestServedRelease = "v0.6.0"
+const oldestServedRelease = "v0.7.0"
 
 // IsOutdated reports whether n is known, and is older than OldestServed.
 func (n Number) IsOutdated() bool { return n != 0 && n < OldestServed }
 
 // Supported has the versions whose data this binary can open.
-var Supported = Range{Oldest: Second, Newest: Sixth}
+var Supported = Range{Oldest: Second, Newest: Seventh}
 
 // Speakable returns the versions that a node may share with a peer, if its disk is pinned to some version or to none.
 // On an outdated disk it talks only to its own release, since an older one would serve clients beside it.

@@ -122,3 +122,18 @@ func TestConditionsDoNotAssign(t *testing.T) {
 		}
 	})
 }
+
+// The library's decoders have bounds that no writer of ours keeps to.
+func TestOnlyOnePackageDecodesCBOR(t *testing.T) {
+	inspectProduct(t, func(pkg string, files *token.FileSet, file *ast.File) {
+		for n := range ast.Preorder(file) {
+			use, _ := n.(*ast.SelectorExpr)
+			if use == nil || typeName(use.X) != "cbor" || pkg == "base/codec" {
+				continue
+			}
+			if strings.Contains(use.Sel.Name, "Dec") || strings.HasPrefix(use.Sel.Name, "Unmarshal") {
+				t.Errorf("%v: use codec.Unmarshal", files.Position(use.Pos()))
+			}
+		}
+	})
+}

@@ -199,7 +199,7 @@ func (a *archivist) round() bool {
 	if c.must(err); err != nil {
 		return true
 	}
-	_, err = a.job.Repository.Delete(ctx, 1, false, func(all []*backup.Summary) ([]*backup.Summary, error) { return backup.Outdated(all, 1), nil })
+	_, err = a.job.Repository.Delete(ctx, 1, false, func(all []*backup.Summary) ([]*backup.Summary, error) { return a.job.Repository.Outdated(ctx, all, 1) })
 	c.must(err)
 	contents := map[string][]int{}
 	a.results = map[string]bool{}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/base/codec"
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/queue"
@@ -120,7 +121,7 @@ func (s Stored) MarshalCBOR() ([]byte, error) {
 func (s *Stored) UnmarshalCBOR(data []byte) error {
 	var values []int64
 	*s = Stored{}
-	err, fields := cbor.Unmarshal(data, &values), s.fields()
+	err, fields := codec.Unmarshal(data, &values), s.fields()
 	for i := range min(len(values), len(fields)) {
 		*fields[i] = values[i]
 	}

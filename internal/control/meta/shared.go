@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/codec"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -88,7 +89,7 @@ func decodeSettings(b []byte) (queue.Settings, error) {
 		return queue.Settings{}, nil
 	}
 	return lookUp(&decodedSettings, b, func(b []byte) (s queue.Settings, err error) {
-		err = decoding.Unmarshal(b, &s)
+		err = codec.Unmarshal(b, &s)
 		return s, err
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/drover-mq/drover/internal/base/codec"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/wire"
@@ -102,16 +103,13 @@ func (d *Desk[Question, Answer]) send(to ident.Node, id uint64, isAnswer bool, b
 // encoding sorts maps, so that a simulated run repeats byte for byte.
 var encoding, _ = cbor.EncOptions{Sort: cbor.SortCoreDeterministic}.EncMode()
 
-// decoding lets clients' names through, which need not be UTF-8, and long lists.
-var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: 1 << 24}.DecMode()
-
 func (d *Desk[Question, Answer]) receive(from ident.Node, msg []byte) {
 	r := wire.NewReader(msg)
 	id, isAnswer := r.Uint(), r.Bool()
 	body := r.Take(r.Len())
 	if !isAnswer {
 		var q Question
-		err := decoding.Unmarshal(body, &q)
+		err := codec.Unmarshal(body, &q)
 		if err == nil {
 			d.answer(q, func(a Answer) { d.send(from, id, true, a) })
 		}
@@ -119,7 +117,7 @@ func (d *Desk[Question, Answer]) receive(from ident.Node, msg []byte) {
 	}
 	var a Answer
 	var err error
-	decode, take := func() { err = decoding.Unmarshal(body, &a) }, func() {
+	decode, take := func() { err = codec.Unmarshal(body, &a) }, func() {
 		if p, ok := d.open[id]; ok && p.to == from && err == nil {
 			delete(d.open, id)
 			p.timer.Stop()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -33,11 +34,28 @@ const (
 	auditTextMax        = 2 << 10
 )
 
+// KnownVersionHeader, in a request, has the newest cluster version that the command knows. Commands before v0.8.0 do not send it.
+const KnownVersionHeader = "Drover-Known-Version"
+
+const useOwnRelease = "Repeat it with the `drover` command of the node's own release, which reads the backups of all earlier ones too"
+
+// checkCommand refuses a command that may not know all that the cluster stores, since it would leave the rest out without a word.
+func checkCommand(r *http.Request, active clusterversion.Number) error {
+	if active.IsOutdated() {
+		return web.Errorf(http.StatusServiceUnavailable, "%w", clusterversion.ErrOutdated)
+	}
+	known, _ := strconv.ParseUint(r.Header.Get(KnownVersionHeader), 10, 64) // Zero is older than any.
+	if known < uint64(active) {
+		return web.Errorf(http.StatusBadRequest, "this command is of an older release than the node, and could leave out some of what the cluster stores. %s", useOwnRelease)
+	}
+	return nil
+}
+
 // cborHandler serves one of those paths.
 func cborHandler[Request, Answer any](s *server, bytesMax int64, serve func(*http.Request, *Request) (Answer, error)) web.Func {
 	return func(r *http.Request) (any, error) {
-		if s.metadata.Cluster().Upgrade.Active.IsOutdated() {
-			return nil, web.Errorf(http.StatusServiceUnavailable, "%w", clusterversion.ErrOutdated)
+		if err := checkCommand(r, s.metadata.Cluster().Upgrade.Active); err != nil {
+			return nil, err
 		}
 		body := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), 4*web.BodyBytesMax)+bytes.MinRead))
 		request := new(Request)
@@ -45,9 +63,8 @@ func cborHandler[Request, Answer any](s *server, bytesMax int64, serve func(*htt
 		if err != nil {
 			return nil, web.Errorf(http.StatusBadRequest, "the body is not what `drover backup` and `drover restore` send: %v", err)
 		}
-		if backup.Decode(body.Bytes(), request) != nil { // The command of v0.4.0 prints this behind its advice to repeat.
-			return nil, web.Errorf(http.StatusBadRequest, "this node cannot read what the command sends, so it would fail again. "+
-				"Repeat it with the `drover` command of the node's own release, which reads the backups of v0.4.0 too")
+		if backup.Decode(body.Bytes(), request) != nil {
+			return nil, web.Errorf(http.StatusBadRequest, "this node cannot read what the command sends, so it would fail again. %s", useOwnRelease)
 		}
 		answer, err := serve(r, request)
 		if err == nil {

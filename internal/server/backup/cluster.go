@@ -14,6 +14,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/drover-mq/drover/internal/base/codec"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/courier"
@@ -105,8 +106,6 @@ type Question struct {
 	queuehost.BackupQuestion
 }
 
-var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: 1 << 30}.DecMode()
-
 // ContentType is that of what Encode writes.
 const ContentType = "application/cbor"
 
@@ -114,7 +113,7 @@ const ContentType = "application/cbor"
 func Encode(w io.Writer, v any) error { return cbor.NewEncoder(w).Encode(v) }
 
 // Decode reads what Encode wrote.
-func Decode(data []byte, v any) error { return decoding.Unmarshal(data, v) }
+func Decode(data []byte, v any) error { return codec.Unmarshal(data, v) }
 
 var (
 	// ErrRefused says that something was not done because it is unsafe or impossible.

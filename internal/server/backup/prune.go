@@ -17,19 +17,25 @@ const abandonedAfter, endingTakes = time.Hour, time.Minute
 func (s *Summary) series() [2]string { return [2]string{s.Cluster, s.VHost} }
 
 // Outdated returns, of each series, the backups that are older than its newest few complete ones, unless they may still run.
-// So backups of a new, empty cluster never push out those of the one that it replaces.
-func Outdated(all []*Summary, keep int) (outdated []*Summary) {
+// So backups of a new, empty cluster never push out those of the one that it replaces. It counts only those whose index it can read.
+func (r *Repository) Outdated(ctx context.Context, all []*Summary, keep int) (outdated []*Summary, _ error) {
 	kept := map[[2]string][]*Summary{}
 	for _, s := range slices.Backward(all) {
 		switch newer := kept[s.series()]; {
 		case len(newer) >= max(keep, 1) && s.Format != 0 && !s.mayRunAt(newer[0].Ended):
 			outdated = append(outdated, s)
 		case s.State == Complete && !s.FailedVerify:
-			kept[s.series()] = append(newer, s)
+			isReadable, err := r.isReadable(ctx, s)
+			if err != nil {
+				return nil, err
+			}
+			if isReadable {
+				kept[s.series()] = append(newer, s)
+			}
 		}
 	}
 	slices.Reverse(outdated)
-	return outdated
+	return outdated, nil
 }
 
 func (s *Summary) mayRunAt(t time.Time) bool {

@@ -186,7 +186,7 @@ func (j *Job) verify(ctx context.Context, s *Summary, visit func(meta.Name, queu
 	}
 	x, err := j.Repository.readIndex(ctx, s)
 	if errors.Is(err, ErrDamaged) {
-		report.State, report.Damage = Damaged, cmp.Or(s.Damage, dataName(s.indexName())+" fails its checksum")
+		report.State, report.Damage = Damaged, cmp.Or(s.Damage, dataName(s.indexName())+" fails its checksum, or cannot be decoded")
 		return report, nil
 	}
 	if err != nil {

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -12,6 +11,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -19,7 +19,9 @@ import (
 )
 
 // format is that of summaries, indexes and packs. A queue's snapshot and pages have formats of their own.
-const format = 1
+//
+// It must rise with whatever an older command would pass over. Format 1 came to have retained messages, which v0.6.0 does not restore.
+const format = 2
 
 // Store is a directory or a bucket. Package store describes the methods.
 type Store interface {
@@ -86,6 +88,8 @@ type Summary struct {
 	// Objects has the size of each pack that it needs, and of its index.
 	Objects  map[string]int64 `json:"objects,omitempty"`
 	IndexSum uint64           `json:"index_sum,string,omitempty"`
+	// SealedSum is the checksum of the index as it is stored, for a prune that has no key. It came with format 2.
+	SealedSum uint64 `json:"sealed_sum,string,omitempty"`
 	// Serial is above that of every backup which was in the store when this one began. Follows names the latest of those, and all that had none.
 	Serial  uint64   `json:"serial,omitempty"`
 	Follows []string `json:"follows,omitempty"`
@@ -203,9 +207,12 @@ func (r *Repository) readIndex(ctx context.Context, s *Summary) (*index, error) 
 	if errors.Is(err, ErrDamaged) {
 		err = fmt.Errorf("backup %s is %w", s.ID, err)
 	}
-	x := new(index)
-	if err = cmp.Or(err, Decode(data, x)); err != nil {
+	if err != nil {
 		return nil, err
+	}
+	x := new(index)
+	if err := Decode(data, x); err != nil {
+		return nil, fmt.Errorf("backup %s is %w: its index cannot be decoded: %v", s.ID, ErrDamaged, err)
 	}
 	for _, q := range x.Queues {
 		q.arrivals = x.Arrivals[q.Group]
@@ -213,14 +220,40 @@ func (r *Repository) readIndex(ctx context.Context, s *Summary) (*index, error) 
 	return x, nil
 }
 
+// isReadable reports whether a backup's index is as it was written. With the backup's key it also decodes it.
+func (r *Repository) isReadable(ctx context.Context, s *Summary) (bool, error) {
+	if s.KeyID == r.keyID {
+		_, err := r.readIndex(ctx, s)
+		if errors.Is(err, ErrDamaged) {
+			return false, nil
+		}
+		return err == nil, err
+	}
+	sealed, err := r.store.Get(ctx, dataName(s.indexName()), 0, s.Objects[s.indexName()])
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil && (s.SealedSum == 0 || s.SealedSum == checksum(sealed)), err
+}
+
+// prove reads a stored index back, as a restore would.
+func (r *Repository) prove(ctx context.Context, s *Summary) error {
+	x, err := r.readIndex(ctx, s)
+	if err == nil {
+		_, err = readDefinitions(x.Definitions)
+	}
+	return err
+}
+
 // save stores an index, and then the summary that makes it count. packBytes has the packs that are stored.
+// A backup that has ended gets no summary unless its index can be read.
 func (r *Repository) save(ctx context.Context, s *Summary, x *index, packBytes map[string]int64) error {
 	var plain bytes.Buffer
 	if err := Encode(&plain, x); err != nil {
 		return err
 	}
 	sealed := r.seal(plain.Bytes())
-	s.Objects, s.IndexSum = map[string]int64{s.indexName(): int64(len(sealed))}, checksum(plain.Bytes())
+	s.Objects, s.IndexSum, s.SealedSum = map[string]int64{s.indexName(): int64(len(sealed))}, checksum(plain.Bytes()), checksum(sealed)
 	for _, q := range x.Queues {
 		for _, c := range q.Chunks {
 			if size, stored := packBytes[c.Pack]; stored || s.State != Unfinished {
@@ -230,6 +263,11 @@ func (r *Repository) save(ctx context.Context, s *Summary, x *index, packBytes m
 	}
 	if err := r.store.Put(ctx, dataName(s.indexName()), sealed); err != nil {
 		return err
+	}
+	if s.State != Unfinished {
+		if err := r.prove(ctx, s); err != nil {
+			return err
+		}
 	}
 	return r.putSummary(ctx, s)
 }

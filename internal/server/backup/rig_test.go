@@ -383,7 +383,7 @@ func (r *rig) expect(s *Summary, want []string) {
 }
 
 func (r *rig) prune(keep int) Deletion {
-	d, err := r.repository.Delete(r.t.Context(), 2, false, func(all []*Summary) ([]*Summary, error) { return Outdated(all, keep), nil })
+	d, err := r.repository.Delete(r.t.Context(), 2, false, func(all []*Summary) ([]*Summary, error) { return r.repository.Outdated(r.t.Context(), all, keep) })
 	r.must(err)
 	return d
 }

@@ -163,11 +163,11 @@ func (p Program) pruneBackups() *cobra.Command {
 It counts the backups of each cluster, and those of each single vhost, by themselves. It may run beside a backup.`,
 	}
 	keep := cmd.Flags().Int("keep", 0, "keep `N` complete backups")
-	return p.deleting(cmd, func(all []*backup.Summary, _ []string) ([]*backup.Summary, error) {
+	return p.deleting(cmd, func(r *backup.Repository, all []*backup.Summary, _ []string) ([]*backup.Summary, error) {
 		if *keep < 1 {
 			return nil, exitf(exitUsage, "prune needs --keep N, of at least 1")
 		}
-		return backup.Outdated(all, *keep), nil
+		return r.Outdated(cmd.Context(), all, *keep)
 	})
 }
 
@@ -176,7 +176,7 @@ func (p Program) deleteBackups() *cobra.Command {
 		Use: "delete PLACE ID...", Short: "Delete some backups", Args: cobra.MinimumNArgs(2),
 		Long: "Delete some backups, and the data that only they need. No other backup depends on them.",
 	}
-	return p.deleting(cmd, func(all []*backup.Summary, ids []string) (chosen []*backup.Summary, _ error) {
+	return p.deleting(cmd, func(_ *backup.Repository, all []*backup.Summary, ids []string) (chosen []*backup.Summary, _ error) {
 		for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
 			if i := slices.IndexFunc(all, func(s *backup.Summary) bool { return s.ID == id }); i >= 0 {
 				chosen = append(chosen, all[i])
@@ -188,11 +188,11 @@ func (p Program) deleteBackups() *cobra.Command {
 	})
 }
 
-func (p Program) deleting(cmd *cobra.Command, choose func(all []*backup.Summary, args []string) ([]*backup.Summary, error)) *cobra.Command {
+func (p Program) deleting(cmd *cobra.Command, choose func(r *backup.Repository, all []*backup.Summary, args []string) ([]*backup.Summary, error)) *cobra.Command {
 	// This shows what would go. It is off because the command is asked to delete. Turn it on to try a new --keep. See journal/backup.md.
 	dryRun := cmd.Flags().Bool("dry-run", false, "only say what would be deleted")
 	return p.onStore(cmd, func(o *operator, j *backup.Job, args []string) error {
-		d, err := j.Repository.Delete(o.ctx, j.Parallel, *dryRun, func(all []*backup.Summary) ([]*backup.Summary, error) { return choose(all, args) })
+		d, err := j.Repository.Delete(o.ctx, j.Parallel, *dryRun, func(all []*backup.Summary) ([]*backup.Summary, error) { return choose(j.Repository, all, args) })
 		if err != nil {
 			return err
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/drover-mq/drover/internal/base/pemfile"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/server/admin"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 	"github.com/drover-mq/drover/internal/server/node"
@@ -141,6 +142,7 @@ func (c *client) send(ctx context.Context, method, path string, body any, accept
 	}
 	req.Header.Set("Content-Type", contentType)
 	req.Header.Set("Accept", accept)
+	req.Header.Set(admin.KnownVersionHeader, strconv.Itoa(int(version.Supported.Newest)))
 	if _, isConditional := body.(newUser); isConditional {
 		req.Header.Set("If-None-Match", "*")
 	}

@@ -31,7 +31,7 @@ func leaver(t *testing.T, url string) (sendAndHangUp func(amqp.Method)) {
 	}
 }
 
-func TestAfterAPauseAnAbandonedRequestIsCarriedOutOnlyWithNoWait(t *testing.T) {
+func TestAfterAPauseAnAbandonedRequestIsCarriedOutOnlyIfItHasNoWaitAndRemovesNothing(t *testing.T) {
 	t.Parallel()
 	h := startCluster(t, 3)
 	near := h.metadataLeader(t)
@@ -103,13 +103,19 @@ func TestAfterAPauseAnAbandonedRequestIsCarriedOutOnlyWithNoWait(t *testing.T) {
 		if time.Sleep(pause); pause > 0 {
 			apart.Resume()
 		}
-		for name, scene := range scenes {
+		for _, name := range []string{"declare", "bind"} {
 			queue := nameOf(name, true)
-			eventually(t, queue+" is carried out", func() bool { return scene.hasApplied(queue) })
+			eventually(t, queue+" is carried out", func() bool { return scenes[name].hasApplied(queue) })
 		}
 		for name, scene := range scenes {
-			if queue := nameOf(name, false); scene.hasApplied(queue) {
-				t.Errorf("%s was carried out", queue)
+			withdrawn := []string{nameOf(name, false)}
+			if name == "purge" || name == "delete" {
+				withdrawn = append(withdrawn, nameOf(name, true))
+			}
+			for _, queue := range withdrawn {
+				if scene.hasApplied(queue) {
+					t.Errorf("%s was carried out", queue)
+				}
 			}
 		}
 	}

@@ -1,5 +1,7 @@
 # A request that asks for an answer is carried out only if its socket shows no hang-up
 
+A purge, delete or unbind with `no-wait` has since been [taken out of this rule](bugs/late-no-wait-purge-takes-later-messages.md).
+
 ## The problem
 
 A client sends a declare to a node that stands still, gives up, and deletes the queue through another node. The first node wakes, and the queue is back. A purge takes later messages in the same way.

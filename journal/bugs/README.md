@@ -42,6 +42,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [late-no-wait-purge-takes-later-messages](late-no-wait-purge-takes-later-messages.md) | A purge, delete or unbind with `no-wait` that a node read late took newer messages |
 | [backup-cannot-read-unused-queues](backup-cannot-read-unused-queues.md) | A backup could not read queues that were born idle and never used |
 | [roll-calls-a-starting-node-down](roll-calls-a-starting-node-down.md) | `drover roll` said that a node went down while its cells were still starting |
 | [returned-leaver-is-drained-before-it-has-erased](returned-leaver-is-drained-before-it-has-erased.md) | A leaver that returns shows as drained before it has erased its messages |

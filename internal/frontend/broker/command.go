@@ -8,7 +8,6 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/control/meta"
-	"github.com/drover-mq/drover/internal/frontend/uplink"
 )
 
 // SentAt is that for one client, which may be further behind than the node.
@@ -23,6 +22,7 @@ func (c *Conn) sentAt() time.Duration {
 }
 
 func (b *Broker) stoodStill(frozeAt time.Duration) {
+	b.wokeAt = b.node.Loop.Now()
 	for _, id := range slices.Sorted(maps.Keys(b.conns)) {
 		if input := b.conns[id].input; input != nil {
 			input.StoodStill(frozeAt)
@@ -30,13 +30,34 @@ func (b *Broker) stoodStill(frozeAt time.Duration) {
 	}
 }
 
-// isAwaited reports whether the running operation is still wanted. One that asks for an answer is, until its client is known to have gone.
-// One with no-wait outlasts its client, unless a fault delays it.
+// isAwaited reports whether the running operation is still wanted. A declare or a bind with no-wait does not ask: see doWhile.
 func (t *topology) isAwaited() bool {
-	if t.status.isNoWait {
-		return t.status.isOpen() || t.b.node.Loop.Now()-t.status.askedAt < uplink.CloseWait
+	return t.status.isOpen() && !t.status.sink.HasGone() && !t.isLate()
+}
+
+// isLate reports whether the running operation has no-wait, and the node has stood still since it can have been sent.
+// Its client takes it for done, and may have published or bound through another node meanwhile.
+func (t *topology) isLate() bool {
+	if !t.status.isNoWait {
+		return false
 	}
-	return t.status.isOpen() && !t.status.sink.HasGone()
+	sentAt := min(t.conn.sentAt(), t.status.sentAt) // This notices a standstill that has only just ended.
+	return sentAt < t.b.wokeAt
+}
+
+var errLate = amqp.Errorf(amqp.PreconditionFailed, "a purge, delete or unbind with no-wait was withdrawn, "+
+	"since this node stood still before it was known to be done; send it again if it is still wanted")
+
+// explainLateness replaces the error with which a purge, delete or unbind has been given up, if that was for being late.
+func (t *topology) explainLateness(err *amqp.Error) *amqp.Error {
+	if err != nil && err.Code == amqp.InternalError && t.isLate() {
+		return errLate
+	}
+	return err
+}
+
+func (t *topology) explainingLateness(done answer[int]) answer[int] {
+	return func(messages int, err *amqp.Error) { done(messages, t.explainLateness(err)) }
 }
 
 // doWhile applies a command for the running operation.

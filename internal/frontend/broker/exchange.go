@@ -116,7 +116,7 @@ func (ch *Channel) DeleteExchangeIf(name string, ifUnused bool, expected meta.Ex
 				if meta.KindOf(err) == meta.Unexpected {
 					unmet, err = err, nil
 				}
-				done(fromMetadata(err))
+				done(ch.topology.explainLateness(fromMetadata(err)))
 			})
 		}
 	})
@@ -146,7 +146,7 @@ func (ch *Channel) Unbind(b Binding, done func(*amqp.Error)) {
 			done(err)
 			return
 		}
-		ch.topology.changeBinding(binding, meta.Unbind{Binding: binding}, func(err *amqp.Error) { done(unlessNotFound(err)) })
+		ch.topology.changeBinding(binding, meta.Unbind{Binding: binding}, func(err *amqp.Error) { done(ch.topology.explainLateness(unlessNotFound(err))) })
 	})
 }
 

@@ -8,8 +8,8 @@ import (
 	"github.com/drover-mq/drover/internal/net/socket"
 )
 
-// A change that asks for an answer is carried out only if its socket shows no hang-up. Its client may have
-// gone to another node, and the change could undo what it has done there. One with no-wait is carried out regardless.
+// A change is carried out only if its socket shows no hang-up. Its client may have gone to another node, and the change
+// could undo what it has done there. A declare, bind or cancel with no-wait is carried out regardless, since it takes nothing.
 // The broker asks again before each attempt. See journal/abandoned-requests.md.
 
 // crowdedBytes is how much must have arrived behind a request for its client's close to be possibly held up by TCP's window.
@@ -19,8 +19,8 @@ const crowdedBytes = 32 << 10
 // errHungUp ends only the channel, so that what the client has sent on its other channels still counts.
 var errHungUp = amqp.Errorf(amqp.PreconditionFailed, "the request was withdrawn, since its client has hung up")
 
-// isAwaitedChange reports whether e asks for an answer, and changes what other clients use.
-func (e *event) isAwaitedChange() bool {
+// isWithdrawable reports whether e changes what other clients use, and either asks for an answer or removes something.
+func (e *event) isWithdrawable() bool {
 	switch m := e.method.(type) {
 	case *amqp.QueueDeclare:
 		return !m.NoWait && !m.Passive
@@ -30,16 +30,8 @@ func (e *event) isAwaitedChange() bool {
 		return !m.NoWait
 	case *amqp.ExchangeBind:
 		return !m.NoWait
-	case *amqp.QueueUnbind:
+	case *amqp.QueueUnbind, *amqp.ExchangeUnbind, *amqp.QueuePurge, *amqp.QueueDelete, *amqp.ExchangeDelete:
 		return true
-	case *amqp.ExchangeUnbind:
-		return !m.NoWait
-	case *amqp.QueuePurge:
-		return !m.NoWait
-	case *amqp.QueueDelete:
-		return !m.NoWait
-	case *amqp.ExchangeDelete:
-		return !m.NoWait
 	case *amqp.BasicCancel:
 		return !m.NoWait
 	}
@@ -80,7 +72,7 @@ type probe struct {
 // needsProbe reports whether the socket may be hiding that the sender of e has hung up.
 func (ch *channel) needsProbe(e *event) bool {
 	c := ch.conn
-	if ch.state != channelOpen || !e.isAwaitedChange() {
+	if ch.state != channelOpen || !e.isWithdrawable() {
 		return false
 	}
 	if e.endBytes <= c.probe.coveredBytes && c.loop.Now()-c.probe.endedAt < staleAfter {

@@ -60,7 +60,8 @@ func (r *rig) hasCalled(verb string) bool {
 	return slices.ContainsFunc(r.calls(), func(call string) bool { return strings.HasPrefix(call, verb+" ") })
 }
 
-func TestAChangeThatArrivesWithItsHangUpIsCarriedOutOnlyWithNoWait(t *testing.T) {
+func TestAChangeThatArrivesWithItsHangUpIsCarriedOutOnlyIfItHasNoWaitAndRemovesNothing(t *testing.T) {
+	removals := []string{"unbind", "purge", "delete", "delete-exchange"}
 	for _, noWait := range []bool{false, true} {
 		changes := map[amqp.Method]string{
 			&amqp.QueueDeclare{NoWait: noWait}:                  "declare",
@@ -87,8 +88,9 @@ func TestAChangeThatArrivesWithItsHangUpIsCarriedOutOnlyWithNoWait(t *testing.T)
 					check(t, c.Close())
 					r.awaitCall("settle 2 false 0")
 					r.awaitEmpty()
-					same(t, r.hasCalled(verb), noWait)
-					if !noWait { // The ack may depend on the change.
+					isCarriedOut := noWait && !slices.Contains(removals, verb)
+					same(t, r.hasCalled(verb), isCarriedOut)
+					if !isCarriedOut { // The ack may depend on the change.
 						same(t, r.hasCalled("settle 1"), false)
 					}
 				})

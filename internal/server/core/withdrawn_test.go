@@ -1,6 +1,7 @@
 package core
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -143,9 +144,9 @@ func TestAnAbandonedDeclareDoesNotBringBackAnExchangeThatHasEnded(t *testing.T) 
 	}
 }
 
-func TestAfterAnyPauseARequestAppliesUnlessItAsksForAnAnswerAndItsClientHasHungUp(t *testing.T) {
+func TestAfterAPauseARequestAppliesOnlyIfItsClientWaitsOrItRemovesNothing(t *testing.T) {
 	for _, pause := range []time.Duration{0, 100 * time.Millisecond, 600 * time.Millisecond, 3 * time.Second} {
-		for _, client := range []requester{{}, {hasHungUp: true}, {hasHungUp: true, isNoWait: true}} {
+		for _, client := range []requester{{}, {hasHungUp: true}, {hasHungUp: true, isNoWait: true}, {isNoWait: true}} {
 			for name, scene := range abandonedScenes {
 				r := newRig(t, 1, 3)
 				b, apart := r.broadcaster(r.metadataLeader()), r.declarer(except(r.nodes, r.metadataLeader())[0])
@@ -159,14 +160,18 @@ func TestAfterAnyPauseARequestAppliesUnlessItAsksForAnAnswerAndItsClientHasHungU
 				scene.prepare(b)
 				apart.node.loop.Pause()
 				apart.node.loop.Post(func() {
-					if scene.send(ch); client.isNoWait {
+					if scene.send(ch); client.isNoWait && client.hasHungUp {
 						apart.conn.Close(nil)
 					}
 				})
 				r.RunFor(pause)
 				apart.node.loop.Resume()
 				r.RunFor(10 * time.Second)
-				if want := client.isNoWait || !client.hasHungUp; scene.hasApplied(b) != want {
+				want := !client.hasHungUp
+				if client.isNoWait {
+					want = name == "declare" || name == "bind" || !client.hasHungUp && pause < 500*time.Millisecond
+				}
+				if scene.hasApplied(b) != want {
 					t.Errorf("%s of %+v after a pause of %v: it should have applied: %v", name, client, pause, want)
 				}
 			}
@@ -281,4 +286,65 @@ func TestADeclareThatIsAbandonedInAnUnnoticedPauseDoesNotUndoADelete(t *testing.
 		n.loop.Pause()
 		return n.loop.Resume
 	}, &requester{})
+}
+
+func TestARemovalWithNoWaitThatACutHoldsUpTakesNoMessageFromAfterItsHangUp(t *testing.T) {
+	for _, name := range []string{"purge", "delete"} {
+		r := newRig(t, 1, 3)
+		b := r.broadcaster(r.metadataLeader())
+		b.create(broker.QueueDeclare{Name: "q", Durable: true})
+		r.abandon(holdUps["a cut"], &requester{isNoWait: true}, abandonedScenes[name].send, func() { b.isConfirmed("", "q") })
+		if left := b.messagesInQ(); left != 1 {
+			t.Errorf("after the %s, the queue has %d messages", name, left)
+		}
+	}
+}
+
+// slowReader is a connection that stays open, and is read long after a standstill.
+type slowReader struct {
+	requester
+	frozeAt  time.Duration
+	isBehind bool
+}
+
+func (s *slowReader) Input() broker.Input                { return s }
+func (s *slowReader) StoodStill(frozeAt time.Duration)   { s.frozeAt, s.isBehind = frozeAt, true }
+func (s *slowReader) BehindSince() (time.Duration, bool) { return s.frozeAt, s.isBehind }
+
+func TestARemovalWithNoWaitThatIsReadLongAfterAPauseIsRefusedWithItsReason(t *testing.T) {
+	counted := func(done func(*amqp.Error)) func(int, *amqp.Error) { return func(_ int, err *amqp.Error) { done(err) } }
+	for name, remove := range map[string]func(*broker.Channel, func(*amqp.Error)){
+		"purge":           func(ch *broker.Channel, done func(*amqp.Error)) { ch.PurgeQueue("q", counted(done)) },
+		"delete":          func(ch *broker.Channel, done func(*amqp.Error)) { ch.DeleteQueue("q", false, false, counted(done)) },
+		"exchange.delete": func(ch *broker.Channel, done func(*amqp.Error)) { ch.DeleteExchange("x", false, done) },
+		"unbind": func(ch *broker.Channel, done func(*amqp.Error)) {
+			ch.Unbind(broker.Binding{Source: "x", Destination: "q"}, done)
+		},
+	} {
+		for _, hasCaughtUp := range []bool{false, true} {
+			r := newRig(t, 1, 3)
+			b, apart := r.broadcaster(r.metadataLeader()), r.declarer(except(r.nodes, r.metadataLeader())[0])
+			b.create(broker.QueueDeclare{Name: "q", Durable: true})
+			b.must(func(done func(*amqp.Error)) {
+				b.channel.DeclareExchange(broker.ExchangeDeclare{Name: "x", Type: "fanout"}, done)
+			})
+			b.must(func(done func(*amqp.Error)) { b.channel.Bind(broker.Binding{Source: "x", Destination: "q"}, done) })
+			client := &slowReader{requester: requester{isNoWait: true}}
+			ch := call(r, apart.node, func(done func(*broker.Channel, error)) { done(apart.conn.OpenChannel(client), nil) })
+			r.RunFor(time.Second)
+			heal := holdUps["a pause"](r, apart.node)
+			r.RunFor(100 * time.Millisecond)
+			b.isConfirmed("x", "")
+			heal()
+			r.RunFor(2 * time.Second)
+			client.isBehind = client.isBehind && !hasCaughtUp
+
+			refusal := call(r, apart.node, func(done func(*amqp.Error, error)) { remove(ch, func(err *amqp.Error) { done(err, nil) }) })
+
+			isRefused := refusal != nil && refusal.Code == amqp.PreconditionFailed && strings.Contains(refusal.Text, "stood still")
+			if hasApplied := abandonedScenes[name].hasApplied(b); hasApplied != hasCaughtUp || isRefused == hasCaughtUp {
+				t.Errorf("a %s of a connection that has caught up (%v) has applied (%v), and got %v", name, hasCaughtUp, hasApplied, refusal)
+			}
+		}
+	}
 }

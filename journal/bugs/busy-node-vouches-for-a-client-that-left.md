@@ -35,7 +35,7 @@ If the reader ended both in between, neither showed the hang-up. They are now as
 In each of these the node's kernel shows an open connection that answers, or cannot be asked, so the old and the new consumer compete:
 
 - The client has not closed its socket, or the close is still on the network or in a proxy.
-- The client sent `connection.close` or `channel.close`, and went elsewhere before the answer, with its socket open. To wait until a node has read all that has arrived would stop new consumers beside any blocked publisher.
+- The client sent `connection.close` or `channel.close` behind blocked publishes, and went elsewhere before the answer, with its socket open. [Any other close that has arrived is awaited.](closed-consumer-is-overtaken.md)
 - Over 16 consumers, or over 16 other channels, of one node hold the queue's messages. They compete anyway, and the system calls must have a bound.
 - The heartbeat goes unanswered for a second, and its reset comes later still.
 

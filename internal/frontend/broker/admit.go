@@ -43,7 +43,7 @@ func (c *Conn) stand(bytes int64, what string) *amqp.Error {
 // Admit counts a client's connection against the node's memory and the limits of its
 // user and vhost. After an error the caller must Close.
 func (c *Conn) Admit(done func(*amqp.Error)) {
-	if err := c.stand(connectionBytes, "connection"); err != nil {
+	if err := c.itself.stand(c, connectionBytes, "connection"); err != nil {
 		done(err)
 		return
 	}

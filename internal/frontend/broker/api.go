@@ -43,7 +43,8 @@ type Sink interface {
 	IsNoWait() bool
 	// HasGone reports whether the client of the running operation is known to wait no longer.
 	HasGone() bool
-	// Uncover is that of session.Socket.
+	// HasLeft and Uncover are those of session.Socket.
+	HasLeft() bool
 	Uncover(done func()) (willCall bool)
 	// SentAt is the earliest that the client can have sent the request that is being served. Between requests it is now, or later.
 	SentAt() time.Duration
@@ -79,6 +80,7 @@ func (BaseSink) GaveUp()                      {}
 func (BaseSink) HasClient() bool              { return false }
 func (BaseSink) IsNoWait() bool               { return false }
 func (BaseSink) HasGone() bool                { return false }
+func (BaseSink) HasLeft() bool                { return false }
 func (BaseSink) Uncover(func()) bool          { return false }
 func (BaseSink) SentAt() time.Duration        { return math.MaxInt64 }
 func (BaseSink) Input() Input                 { return nil }

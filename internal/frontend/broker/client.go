@@ -15,7 +15,7 @@ func (c channelClient) Refuse(err *amqp.Error)                           { c.ch.
 func (c channelClient) LimitsKeys() bool                                 { return c.ch.conn.limitsKeys() }
 func (c channelClient) Answered(msg publisher.Message, f publisher.Fate) { c.ch.answered(msg, f) }
 func (c channelClient) Progressed()                                      { c.ch.progressed() }
-func (c channelClient) Abandoned() bool                                  { return c.ch.closed.ended }
+func (c channelClient) Abandoned() bool                                  { return c.ch.conn.isLongGone() }
 func (c channelClient) IsConnected() bool                                { return !c.ch.conn.closed.begun }
 func (c channelClient) IsClosing() bool                                  { return c.ch.closed.begun }
 func (c channelClient) HasEnded() bool                                   { return c.ch.hasEnded() }

@@ -37,6 +37,7 @@ type Conn struct {
 	tenants  quota.Pair
 	admitted bool
 	standing fair.Holder
+	itself   admission // its part of standing, without its channels'
 	blocked  func(reason string)
 	// hasWorker says that a channel has had a delivery to acknowledge, and hasBlockedPublish that one waits for its vhost.
 	hasWorker, hasBlockedPublish bool
@@ -186,6 +187,7 @@ func (c *Conn) Close(done func()) {
 	c.hasFailed = done == nil || c.isEvicted
 	c.bearer.timer.Stop()
 	c.releaseAdmission()
+	c.itself.release(c)
 	channels := slices.Clone(c.channels)
 	// First, or what one channel gives back would be delivered to the next.
 	for _, ch := range channels {
@@ -193,6 +195,7 @@ func (c *Conn) Close(done func()) {
 	}
 	for _, ch := range channels {
 		ch.Close(nil)
+		ch.admission.releasePlace(c)
 	}
 	c.finishClosing()
 }
@@ -211,15 +214,26 @@ func (c *Conn) channelFinished(ch *Channel) {
 	c.finishClosing()
 }
 
-// finishClosing waits for the channels, since one may still be declaring.
+// publishGrace is how long the publishes of a connection that has ended may still wait for disk space. Most such waits
+// are far shorter, and a client without confirms may exit as soon as it has written.
+const publishGrace = 10 * time.Second
+
+func (c *Conn) isLongGone() bool {
+	return c.closed.begun && c.b.node.Loop.Now()-c.closed.begunAt >= publishGrace
+}
+
+// finishClosing deletes the exclusive queues without waiting for publishes, which may need the room that those take.
+// It runs again as each channel finishes, since one may still have been declaring.
 func (c *Conn) finishClosing() {
-	if !c.closed.begun || len(c.channels) > 0 {
+	if !c.closed.begun {
 		return
 	}
-	for _, name := range slices.Sorted(maps.Keys(c.exclusive)) {
-		c.discard(name)
+	if len(c.exclusive) > 0 && !slices.ContainsFunc(c.channels, (*Channel).maySettle) {
+		for _, name := range slices.Sorted(maps.Keys(c.exclusive)) {
+			c.discard(name)
+		}
 	}
-	if c.discarding == 0 && len(c.exclusive) == 0 && !c.closed.ended {
+	if len(c.channels) == 0 && c.discarding == 0 && len(c.exclusive) == 0 && !c.closed.ended {
 		c.standing.Reset()
 		c.b.tenants.Leave(c.tenants)
 		c.closed.end()

@@ -42,16 +42,6 @@ func (e *event) isWithdrawable() bool {
 // HasGone implements broker.Sink.
 func (ch *channel) HasGone() bool { return ch.conn.hasHungUp() }
 
-// Uncover implements broker.Sink.
-func (ch *channel) Uncover(done func()) bool {
-	c := ch.conn
-	mayHide := socket.UnreadBytes(c.sock) >= crowdedBytes && !c.hasHungUp()
-	if mayHide {
-		c.sendProbe(done)
-	}
-	return mayHide
-}
-
 // IsNoWait implements broker.Sink.
 func (ch *channel) IsNoWait() bool { return ch.isNoWait }
 

@@ -289,6 +289,7 @@ type socket struct {
 }
 
 func (s *socket) HasGone() bool { return s.hasHungUp }
+func (s *socket) HasLeft() bool { return s.hasHungUp }
 
 func (s *socket) Uncover(done func()) bool {
 	if s.uncover != nil {

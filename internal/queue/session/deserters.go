@@ -12,7 +12,9 @@ const socketLooksMax = 16
 type Socket interface {
 	// HasGone reports whether it shows a hang-up, which the node may have yet to read.
 	HasGone() bool
-	// Uncover returns false unless a hang-up could be waiting behind what the client has yet to send. Otherwise it calls done once that would show.
+	// HasLeft also holds once the node has closed the connection. Either way its deliveries go back within a bounded time.
+	HasLeft() bool
+	// Uncover returns false unless a close or a hang-up could be waiting behind other input. Otherwise it calls done once that would show.
 	Uncover(done func()) (willCall bool)
 }
 
@@ -103,10 +105,10 @@ func (s *session) afterDeserters(asker *Worker, uncovers bool, then func()) {
 	uncovered()
 }
 
-// noteDeserters makes a decision of each consumer and holder whose socket shows a hang-up.
+// noteDeserters makes a decision of each consumer and holder whose client has left.
 func (s *session) noteDeserters(asker *Worker) {
 	s.eachSocket(asker, func(socket Socket, hasDeserted *bool) {
-		if !s.closed && socket.HasGone() {
+		if !s.closed && socket.HasLeft() {
 			*hasDeserted, s.errands().undecided = true, append(s.errands().undecided, &decision{deserter: hasDeserted})
 			s.rouse()
 			s.owed.rewind = true // A new leader delivers to the other consumers only once it has had some request.

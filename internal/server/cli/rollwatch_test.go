@@ -93,9 +93,9 @@ func TestARollDoesNotBeginOnACriticalCluster(t *testing.T) {
 func TestARollPassesAPendingFinalizeOnlyTowardsAReleaseThatKnowsIt(t *testing.T) {
 	for toVersion, goesOn := range map[string]bool{"v2": true, "v1": false, "v3": false, "": false} {
 		s := fitStatus()
-		s.Converged, s.Waiting = false, []string{"the upgrade to cluster version 6 is being finalized; these nodes must run a release that knows it, or be drained and removed: n2"}
-		s.Version.Active, s.Version.Target = 5, 6
-		s.Nodes[0].Version, s.Nodes[0].NewestVersion, s.Nodes[1].NewestVersion = "v2", 6, 5
+		s.Converged, s.Waiting = false, []string{"the upgrade to cluster version 7 is being finalized; these nodes must run a release that knows it, or be drained and removed: n2"}
+		s.Version.Active, s.Version.Target = 6, 7
+		s.Nodes[0].Version, s.Nodes[0].NewestVersion, s.Nodes[1].NewestVersion = "v2", 7, 6
 		w, err := newRollWatch(s, toVersion)
 		if err != nil {
 			t.Fatal(err)

@@ -124,6 +124,7 @@ type wire struct {
 }
 
 func (w wire) HasClient() bool          { return true }
+func (w wire) HasLeft() bool            { return w.HasGone() }
 func (w wire) HasGone() bool            { return w.c.IsClosed || w.c.HasHungUp }
 func (w wire) Accept(isPresent bool)    { w.c.IsAccepted, w.c.IsSessionPresent = true, isPresent }
 func (w wire) Skip(tag uint64)          { w.AfterSending(func() { w.c.conn.Channel().Passed(tag) }) }

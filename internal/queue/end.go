@@ -36,7 +36,7 @@ const (
 	deleted cause = iota
 	// unused drops those that no tool has brought, since its clients have left or it has expired.
 	unused
-	// clientFailure is unused where the last consumer's channel or connection has failed. It also keeps those that have KeepIfStranded.
+	// clientFailure is unused where the last consumer's channel or connection has failed. It drops only what is spare.
 	clientFailure
 	// nodeFailure is the same for that consumer's node. No tenant can bring it about, so what it keeps counts for no limit.
 	nodeFailure
@@ -58,7 +58,7 @@ type ending struct {
 	// deserted says that the last consumer left during this entry, and lostClient that it had ClientFailed.
 	deserted, lostClient bool
 	lateness             lateness
-	// mayStrand says that the queue has had a message with keptIfStranded.
+	// mayStrand says that the queue has had a message that a failure may not drop.
 	mayStrand bool
 	// mayHaveBrought says that some ready or held message may have the mark brought. The marks of spilled
 	// messages are on disk, so only an empty queue is known to have none.
@@ -124,76 +124,6 @@ func (x *ending) causeOfDisuse(e *env) cause {
 		return clientFailure
 	}
 	return unused
-}
-
-// shedsAll reports whether the queue must look at each ready message, as a length limit would, since it may keep some.
-func (x *ending) shedsAll() bool {
-	if x.state != Closed {
-		return x.isStranding
-	}
-	switch x.cause {
-	case deleted:
-		return false
-	case unused:
-		return x.mayHaveBrought
-	case clientFailure, nodeFailure:
-		return x.mayHaveBrought || x.mayStrand
-	default:
-		return true
-	}
-}
-
-// reasonToShed says why the next message of the excess dies.
-func (x *ending) reasonToShed(exceedsLimit bool) Reason {
-	switch {
-	case x.isClosedBy(dropsNothing):
-		return Unfinished
-	case exceedsLimit:
-		return MaxLen
-	}
-	return Stranded
-}
-
-// markBrought precedes the storing of a command's message.
-func (x *ending) markBrought(e *env, m *Message, c *Command) {
-	if c.Options&IsBrought != 0 && e.isFifth {
-		m.set(brought, true)
-		x.mayHaveBrought = true
-	}
-}
-
-// markIfMayStrand precedes the storing of one that is not dead.
-func (x *ending) markIfMayStrand(e *env, m *Message, c *Command) {
-	if c.Options&WasStranded != 0 {
-		x.strandedBytes += int64(m.Length)
-	}
-	if s := &e.settings; c.Options&KeepIfStranded != 0 && e.isFourth && !s.Transient && (s.AutoDelete || s.Expires > 0) {
-		x.keepIfStranded(m)
-	}
-}
-
-func (x *ending) keepIfStranded(m *Message) {
-	m.set(keptIfStranded, true)
-	x.mayStrand = true
-}
-
-// keepsStranded is false in a queue that has ended without a failure, and sheds its messages only to find the brought ones.
-func (x *ending) keepsStranded(m *Message) bool {
-	return m.has(keptIfStranded) && !x.isClosedBy(unused)
-}
-
-// deathOf returns the reason for which a message dies, where an ordinary queue would give why.
-func (x *ending) deathOf(e *env, ss *sessions, m *Message, why Reason) Reason {
-	switch {
-	case why == Stranded && x.isClosedBy(clientFailure) && m.has(keptIfStranded):
-		return Unfinished
-	case why != Expired && why != MaxLen, m.ordinal() == 0: // One that was refused has none.
-	case x.isStranding && m.ordinal() > x.cutoff.ordinal:
-		return Stranded
-	case m.has(keptIfStranded) && !e.settings.DeadLetter && e.nowMillis >= x.unattendedFromMillis(e, ss):
-		return Stranded
-	}
-	return why
 }
 
 // appendEnd needs fifthFormat. Whether the queue is sealed is in every format.

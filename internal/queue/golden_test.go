@@ -139,7 +139,7 @@ func (s *stream) tellAnswers() {
 	items, isHeeded := q.Allowance()
 	page, culls := q.PageToCull()
 	s.tell(q.Stats(), q.Length(), q.HasExcess(), q.Deadline(), q.UnusedDeadline(), q.UnattendedFromMillis(), q.OldestUnixMillis(), q.Timed(), q.MayDrop())
-	s.tell(q.State(), q.Ending(), q.EndedLate(), q.HasPassedAll(), q.KeepsUnroutable(), q.Store().InGap(), q.Store().LossRevision(), q.Store().RewoundTerm(), q.StillSinceMillis())
+	s.tell(q.State(), q.Ending(), q.EndedLate(), q.HasPassedAll(), q.KeepsUnroutable() && !q.WasDeleted(), q.Store().InGap(), q.Store().LossRevision(), q.Store().RewoundTerm(), q.StillSinceMillis())
 	s.tell(items, isHeeded, page, culls, q.IsConfined(), q.IsStowable(2), q.Store().IsScattered(), q.OrdersByKey(), q.HasRepeats(), q.Store().LastSerial())
 	s.tell(q.Memory().FurtherBytes, q.Memory().WaitingBytes, q.Memory().IDBytes, q.Memory().IDsMayGrow, q.ClaimedAgainst(1), q.WouldDisown(new(Settings)))
 	s.tell(q.Store().Died(), q.Departed(), q.Store().HasResults(), q.Store().ResultBytes(), q.LetterSettings().DeadLetter, q.Count(Queued), q.Count(Leaving))

@@ -17,6 +17,9 @@ const (
 	// keptIfUnroutable is for a dead letter whose Reason MustBeKept.
 	keptIfUnroutable
 
+	// spare is for a message with IsSpare. It shares its bit with keptIfUnroutable, which replaces it when the message dies.
+	spare = keptIfUnroutable
+
 	allMarks = brought | keptIfStranded | keptIfUnroutable
 )
 

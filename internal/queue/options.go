@@ -41,7 +41,8 @@ const (
 	IsBroadcast
 	// IsLastChance marks the Vet of a commit with a job that cannot come again: see isOverfull.
 	IsLastChance
-	_
+	// IsSpare marks a Publish or a Forward of a subscriber's copy of a broadcast: see fate.go. A queue ignores it before version.Seventh.
+	IsSpare
 
 	// These need version.Third.
 

@@ -59,7 +59,7 @@ func (q *Queue) add(c *Command, at *origin) Code {
 	if c.Options&MayRepeat != 0 {
 		q.store.keepFlags()
 	}
-	q.end.markIfMayStrand(e, &m, c)
+	q.end.markForItsEnd(e, &m, c)
 	q.end.markBrought(e, &m, c)
 	q.store.admit(&m)
 

@@ -172,10 +172,10 @@ func (q *Queue) WouldDisown(next *Settings) bool {
 func (q *Queue) LetterSettings() Settings { return *q.store.out.letterSettings(&q.env) }
 
 // KeepsUnroutable reports whether a dead letter that has no route waits for one.
-// Until then this queue is its only place, so a plain delete drops it like the queue's other messages.
-func (q *Queue) KeepsUnroutable() bool {
-	return q.store.out.letterSettings(&q.env).KeepUnroutable && !q.end.isClosedBy(deleted)
-}
+func (q *Queue) KeepsUnroutable() bool { return q.store.out.letterSettings(&q.env).KeepUnroutable }
+
+// WasDeleted reports whether the queue is closed by a delete that has asked for its messages to be dropped.
+func (q *Queue) WasDeleted() bool { return q.end.isClosedBy(deleted) }
 
 // State returns the queue's state.
 func (q *Queue) State() State { return q.end.state }

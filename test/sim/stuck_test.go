@@ -27,3 +27,23 @@ func TestARetryLoopBehindALetterThatWaitsLeavesTheDisksRoomToDeleteItsQueue(t *t
 		s.confirm(s.queue, s.nodes[0], 1, time.Minute)
 	})
 }
+
+// The letters wait for a route, and are all that the queue has.
+func TestADeleteFreesDisksThatLettersWithoutARouteHaveFilled(t *testing.T) {
+	stageOnSmallDisks(t, 3, func(s scene) {
+		owner := &guest{scene: s, connection: s.connectTo("/", s.nodes[1]), vhost: "/"}
+		args := toExchange("amq.direct")
+		args["x-message-ttl"] = 1
+		owner.declare("pile", args, false)
+		owner.publish("pile", smallDisk)
+		owner.abandon()
+		s.pass(time.Minute)
+		s.expectAlarm()
+		s.perform(s.nodes[0], "the delete", 15*time.Second, func(ch *broker.Channel, done func(*amqp.Error)) {
+			ch.DeleteQueue("pile", false, false, func(_ int, err *amqp.Error) { done(err) })
+		})
+		s.confirm(s.queue, s.nodes[0], 1, time.Minute)
+		s.pass(2 * time.Minute)
+		s.expect(len(s.recordsOnceNamed("pile")) == 0, "the queue still has its letters")
+	})
+}

@@ -58,6 +58,8 @@ type Route struct {
 	HasFallback bool
 	// Displacing are those Queues without which the message would have gone somewhere else, in the same order.
 	Displacing []Target
+	// IsBroadcast says that its Queues are subscribers: there are several, or a fanout, topic or headers exchange has led to them.
+	IsBroadcast bool
 	// Steps is the work that the walk did, even if it was abandoned.
 	Steps int
 }
@@ -132,6 +134,7 @@ func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (
 		_, choosesOne := x.Table.(chooser)
 		matched := w.visit(x)
 		w.noteDisplacing(&x, matched, choosesOne)
+		r.IsBroadcast = r.IsBroadcast || matched && broadcasts(x.Table)
 		switch {
 		case !x.HasAlternate:
 			r.HasFallback = r.HasFallback || matched && choosesOne && !x.AlternateGetsAll
@@ -148,7 +151,17 @@ func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (
 	slices.SortFunc(w.queues, Target.compare)
 	slices.SortFunc(w.displacing, Target.compare)
 	r.Queues, r.Displacing = slices.Compact(w.queues), w.displacing
+	r.IsBroadcast = r.IsBroadcast || len(r.Queues) > 1
 	return r, true
+}
+
+// broadcasts reports whether an exchange is of a type whose publishers address no queue in particular.
+func broadcasts(t Table) bool {
+	switch t.(type) {
+	case *fanout, *topic, *headers:
+		return true
+	}
+	return false
 }
 
 // Reach counts the queues that a Walk would name. It reports false if that would be abandoned, or take more than some steps.

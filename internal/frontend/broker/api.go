@@ -39,6 +39,8 @@ type Sink interface {
 
 	// HasClient reports whether deliveries go to an application, which a message may crash.
 	HasClient() bool
+	// HasFailed reports whether the channel is ending by an error that the broker may not know of: the client's own, or its gateway's.
+	HasFailed() bool
 	// IsNoWait reports whether the operation that is being called asks for no answer.
 	IsNoWait() bool
 	// HasGone reports whether the client of the running operation is known to wait no longer.
@@ -78,6 +80,7 @@ func (BaseSink) Failed(*amqp.Error)           {}
 func (BaseSink) Refused(*amqp.Error)          {}
 func (BaseSink) GaveUp()                      {}
 func (BaseSink) HasClient() bool              { return false }
+func (BaseSink) HasFailed() bool              { return false }
 func (BaseSink) IsNoWait() bool               { return false }
 func (BaseSink) HasGone() bool                { return false }
 func (BaseSink) HasLeft() bool                { return false }

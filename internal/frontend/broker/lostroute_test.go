@@ -10,8 +10,13 @@ import (
 )
 
 func TestAMandatoryDelayedMessageThatIsDueWithoutARouteIsKept(t *testing.T) {
+	t.Run("channel", func(t *testing.T) { sendDelayedWithoutARoute(t, (*rig).connect) })
+	t.Run("session", func(t *testing.T) { sendDelayedWithoutARoute(t, (*rig).beginSession) })
+}
+
+func sendDelayedWithoutARoute(t *testing.T, connect func(*rig, int) *app) {
 	r := newRig(t)
-	a := r.connect(1)
+	a := connect(r, 1)
 	a.durable("q", nil)
 	a.ok(a.exchange(ExchangeDeclare{Name: "later", Type: routing.Delayed, Args: amqp.Table{routing.DelayedType: "direct"}}))
 	a.ok(a.bind(Binding{Source: "later", Destination: "q", Key: "bound"}))

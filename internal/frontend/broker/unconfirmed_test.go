@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -281,7 +282,7 @@ func TestACommitsAcksWaitForPublishesFromBeforeTheTransactions(t *testing.T) {
 }
 
 // The queue's leader never says whether it took the message. Only the metadata says that the queue has gone.
-func TestAnUnconfirmedPublishThatIsInDoubtFollowsItsNameFlagged(t *testing.T) {
+func TestAnUnconfirmedPublishThatIsInDoubtFailsOnlyIfItsQueueWasMadeAgain(t *testing.T) {
 	for _, isMadeAgain := range []bool{false, true} {
 		r := newRig(t)
 		w := newLaborer(r, 1, nil, nil, "1")
@@ -297,10 +298,42 @@ func TestAnUnconfirmedPublishThatIsInDoubtFollowsItsNameFlagged(t *testing.T) {
 			r.connect(0).durable("out", nil)
 		}
 		r.world.RunFor(10 * time.Second)
-		w.ok(w.failed)
-		if w.wantUnacked(0); isMadeAgain {
-			r.wantQueue("out", "r1*")
+		if !isMadeAgain {
+			w.ok(w.failed)
+			w.wantUnacked(0)
+			continue
 		}
+		wantRefusal(t, w.failed, "406 not known to be saved")
+		w.Close(nil)
+		r.wantQueue("in", "1*")
+		r.wantQueue("out")
+	}
+}
+
+func TestAPublishThatIsInDoubtGoesToNoOtherQueue(t *testing.T) {
+	for _, exchange := range []string{"", "hashed", "with an alternate"} {
+		r := newRig(t)
+		a, janitor := r.connect(1), r.connect(0)
+		janitor.durable("q", nil)
+		janitor.ok(janitor.exchange(ExchangeDeclare{Name: "hashed", Type: routing.ModulusHash}))
+		janitor.ok(janitor.exchange(ExchangeDeclare{Name: "with an alternate", Type: "fanout", Args: amqp.Table{"alternate-exchange": "hashed"}}))
+		janitor.ok(janitor.bind(Binding{Source: "hashed", Destination: "q"}))
+		janitor.ok(janitor.bind(Binding{Source: "with an alternate", Destination: "q"}))
+		r.stall("q")
+		a.send(exchange, "q", "1")
+		r.world.RunFor(100 * time.Millisecond)
+		r.nodes[1].gone = r.record("q").Group
+		if _, err := r.apply(meta.DeleteQueue{Group: r.nodes[1].gone}); err != nil {
+			t.Fatal(err)
+		}
+		delete(r.nodes[0].cache, "q")
+		janitor.durable("q", nil)
+		janitor.ok(janitor.bind(Binding{Source: "hashed", Destination: "q"}))
+		r.world.RunFor(10 * time.Second)
+		a.send(exchange, "q", "2")
+		r.settle()
+		a.wantConfirms("-+")
+		r.wantQueue("q", "2")
 	}
 }
 

@@ -15,7 +15,6 @@ import (
 	"github.com/drover-mq/drover/internal/frontend/quota"
 	"github.com/drover-mq/drover/internal/frontend/router"
 	"github.com/drover-mq/drover/internal/frontend/uplink"
-	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/deadletter"
 )
 
@@ -165,7 +164,7 @@ func (s *routeBatch) awaitsBindings() bool {
 
 func (s *routeBatch) routeOrQuarantine(m *deadletter.Message) []deadletter.Target {
 	if m.Address != nil {
-		return s.orQuarantine(m, s.addressees(m.Book.Complete(queue.ReadAddress(m.Address))))
+		return s.addressees(m)
 	}
 	reason := m.Quarantine
 	if reason == "" {
@@ -215,7 +214,7 @@ func (s *routeBatch) route(m *deadletter.Message) (targets []deadletter.Target, 
 	keys := append([]string{form.View(key)}, m.MoreKeys...)
 	route := router.Route{Key: form.View(key), MoreKeys: m.MoreKeys}
 	s.router.WalkLetter(m.Position, s.firstExchange(m.Payload), header, &route)
-	form.KeepIfStranded(&m.Terms, len(route.Displacing) > 0)
+	form.SetStake(&m.Terms, form.StakeOf(&route.Route, m.NeedsTarget || s.latestRecord().Settings.KeepUnroutable, len(route.Displacing) > 0))
 	met := s.router.Met
 	s.mustWait = s.mustWait || met.Closed || met.Awaited && s.delayedExchange == ""
 	s.steps += route.Steps + len(m.Avoid)

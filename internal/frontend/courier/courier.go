@@ -69,8 +69,8 @@ type courier struct {
 	memory fair.Holder
 	// bindings is what its routes have rested on.
 	bindings router.Seen
-	// deleted are the targets that have proved gone. hasResults says that it has carried those of a transaction.
-	deleted    map[ident.Group]bool
+	// hasResults says that it has carried those of a transaction. Only those name queues that may be gone.
+	gone       goneQueues
 	hasResults bool
 	// brake charges for readdressing letters. waiting is what it keeps back.
 	brake   uplink.Brake
@@ -135,7 +135,7 @@ func (c *courier) Readdress(s queue.Settings, why queue.Reason, payload []byte, 
 				m.Terms.Options = queue.NeverDied
 			}
 		}
-		form.KeepIfStranded(&m.Terms, true) // Until it is routed. A new leader sends a parcel again without that.
+		form.SetStake(&m.Terms, queue.KeepIfStranded) // Until it is routed. A new leader sends a parcel again without that.
 		done(m)
 	})
 	c.pump()
@@ -238,9 +238,9 @@ func (c *courier) EndRound(to deadletter.Target, stamp queue.Stamp, done func(de
 }
 
 func (c *courier) Send(to deadletter.Target, m deadletter.Message, stamp queue.Stamp, done func(deadletter.Answer)) {
-	if to.Name == meta.QuarantineQueue && m.Address != nil && m.IsBrought() {
-		m.Payload = quarantinedForAddressee(&m)
-	} else if to.Name == meta.QuarantineQueue && m.Address == nil && c.queue != to.Name {
+	if to.Name == meta.QuarantineQueue && m.Address != nil {
+		m.Payload, m.Terms = c.quarantinedResult(&m)
+	} else if to.Name == meta.QuarantineQueue && c.queue != to.Name {
 		m.Payload, m.Terms = amqp.Message(m.Payload).Quarantined(c.queue), queue.Terms{}
 		if m.Quarantine == stranded {
 			m.Terms.Options = queue.WasStranded
@@ -269,8 +269,8 @@ func answerOf(r queue.Result, err error) deadletter.Answer {
 	return deadletter.Answer{Verdict: deadletter.Unknown, NoRoom: err == session.ErrNoRoom}
 }
 
-func (c *courier) Forget(t deadletter.Target) {
-	c.noteDeleted(t.Group)
+func (c *courier) Forget(t deadletter.Target, line queue.LineStats) {
+	c.noteGone(t.Group, line)
 	c.b.Bury(t.Group)
 	c.b.Metadata.LookupFresh(c.vhost, t.Name, func(*meta.Queue, error) {}) // It corrects the cache.
 }

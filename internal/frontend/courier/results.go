@@ -1,6 +1,8 @@
 package courier
 
 import (
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -36,12 +38,15 @@ func asRestored(payload amqp.Message) amqp.Message {
 	return append(amqp.AppendEnvelope(nil, queue.Address{Options: queue.IsRestored, To: a.To}.Append(nil)), m...)
 }
 
-// addressees returns those of a result's queues that are not known to be deleted.
-func (s *routeBatch) addressees(a queue.Address) (targets []deadletter.Target) {
+// addressees returns those of a result's queues that are not known to be deleted, and the quarantine if the result depended on any other.
+func (s *routeBatch) addressees(m *deadletter.Message) (targets []deadletter.Target) {
+	a := m.Book.Complete(queue.ReadAddress(m.Address))
 	isRestored := a.Commit.Source != s.group // Then only the names mean anything.
+	isOrphaned := false
 	for _, t := range a.To {
+		before := len(targets)
 		switch {
-		case !isRestored && !s.deleted[t.Group]:
+		case !isRestored && !s.gone.has(t.Group):
 			targets = append(targets, deadletter.Target{Name: t.Name, Group: t.Group})
 		case (isRestored || t.IsByName) && strings.HasPrefix(t.Name, meta.DelayQueuePrefix):
 			targets = append(targets, s.delayQueueOf(strings.TrimPrefix(t.Name, meta.DelayQueuePrefix))...)
@@ -50,8 +55,18 @@ func (s *routeBatch) addressees(a queue.Address) (targets []deadletter.Target) {
 				targets = append(targets, deadletter.Target{Name: q.Name, Group: q.Group})
 			}
 		}
+		isOrphaned = isOrphaned || len(targets) == before && !isSpareIn(&a, t)
+	}
+	if isOrphaned || len(targets) == 0 && m.IsBrought() {
+		return s.addQuarantine(targets)
 	}
 	return targets
+}
+
+// isSpareIn reports whether a result may go with one of its queues that has ended before it came. Nobody
+// can tell any more how that has ended, so only a subscriber's copy may. An address from before version.Seventh has no queue.IsSpare.
+func isSpareIn(a *queue.Address, t queue.Addressee) bool {
+	return a.Options&queue.KeepIfStranded == 0 && !t.IsByName && (a.Options&queue.IsSpare != 0 || len(a.To) > 1)
 }
 
 // delayQueueOf returns an exchange's own queue, if it has one. No lookup by name finds that.
@@ -63,16 +78,34 @@ func (s *routeBatch) delayQueueOf(exchange string) []deadletter.Target {
 	return nil
 }
 
-// deletedMax bounds the deleted queues that a courier remembers.
-const deletedMax = 4096
+// goneQueues are the targets that have proved gone, each with the position after the last message that its source then had.
+// One is remembered until those messages have left, however many there are. A later result that names it finds out again.
+type goneQueues struct {
+	until map[ident.Group]uint64
+	// sweepAt is the size at which it next forgets some.
+	sweepAt int
+}
 
-// noteDeleted counts as a change of the bindings, so that a queue which takes the name gets its results in order.
-func (c *courier) noteDeleted(g ident.Group) {
-	if c.deleted == nil || len(c.deleted) == deletedMax {
-		c.deleted = map[ident.Group]bool{}
+func (g *goneQueues) has(id ident.Group) bool {
+	_, is := g.until[id]
+	return is
+}
+
+func (g *goneQueues) add(id ident.Group, line queue.LineStats) {
+	if g.until == nil {
+		g.until = map[ident.Group]uint64{}
 	}
-	c.deleted[g] = true
+	if len(g.until) >= g.sweepAt {
+		maps.DeleteFunc(g.until, func(_ ident.Group, until uint64) bool { return until <= line.HeadFrom })
+		g.sweepAt = 2 * len(g.until)
+	}
+	g.until[id] = line.End
+}
+
+// noteGone counts as a change of the bindings, so that a queue which takes the name gets its results in order.
+func (c *courier) noteGone(g ident.Group, line queue.LineStats) {
 	if c.hasResults {
+		c.gone.add(g, line)
 		c.bindings.NoteChange()
 	}
 }
@@ -81,24 +114,21 @@ func (c *courier) Inquire(id queue.CommitID, isWanted func() bool, done func()) 
 	c.handle(deadletter.Target{Name: c.queue, Group: c.group}).Inquire(id, isWanted, done)
 }
 
-// orQuarantine returns the targets of a result. If a tool has brought it and all of its queues are gone, that is the quarantine.
-func (s *routeBatch) orQuarantine(m *deadletter.Message, targets []deadletter.Target) []deadletter.Target {
-	if len(targets) > 0 || !m.IsBrought() {
-		return targets
-	}
+func (s *routeBatch) addQuarantine(targets []deadletter.Target) []deadletter.Target {
 	q := s.record(meta.QuarantineQueue)
 	if q == nil {
 		return nil // The routeBatch starts again once the queue is declared.
 	}
-	s.noteQuarantine("a tool has brought it for a queue that is gone")
-	return []deadletter.Target{{Name: q.Name, Group: q.Group}}
+	s.noteQuarantine("it is a transaction's message, and its queue has ended before it came")
+	return append(targets, deadletter.Target{Name: q.Name, Group: q.Group})
 }
 
-// quarantinedForAddressee names the queue for which such a result was meant, so that it can be moved there.
-func quarantinedForAddressee(m *deadletter.Message) amqp.Message {
+// quarantinedResult returns a result as the quarantine takes it. It names the queue for which the result was meant, so that it can be moved there.
+func (c *courier) quarantinedResult(m *deadletter.Message) (amqp.Message, queue.Terms) {
 	to := m.Book.Complete(queue.ReadAddress(m.Address)).To
-	if len(to) == 0 || to[0].Name == meta.QuarantineQueue {
-		return m.Payload
+	if len(to) == 0 || slices.ContainsFunc(to, func(t queue.Addressee) bool { return t.Name == meta.QuarantineQueue }) {
+		return m.Payload, m.Terms
 	}
-	return amqp.Message(m.Payload).Quarantined(to[0].Name)
+	meant := max(slices.IndexFunc(to, func(t queue.Addressee) bool { return c.gone.has(t.Group) }), 0)
+	return amqp.Message(m.Payload).Quarantined(to[meant].Name), queue.Terms{Options: m.Terms.Options} // Nothing expires there.
 }

@@ -98,11 +98,3 @@ func TermsOf(h amqp.Header) (t queue.Terms) {
 // otherwise be a publish's only one. Messages never change, so this is safe; but
 // the string pins the message, so what outlives the publish must be a clone.
 func View(part []byte) string { return unsafe.String(unsafe.SliceData(part), len(part)) }
-
-// KeepIfStranded sets or clears queue.KeepIfStranded. A message can be routed more than once, and the last time counts.
-func KeepIfStranded(t *queue.Terms, is bool) {
-	t.Options &^= queue.KeepIfStranded
-	if is {
-		t.Options |= queue.KeepIfStranded
-	}
-}

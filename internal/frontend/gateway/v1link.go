@@ -223,6 +223,7 @@ func (l *link) fail(err *amqp.Error) {
 	s.conn.server.opts.Health.Refused(err.Limit, err.Text)
 	s.flushOutcomes()
 	l.state = linkFailed
+	l.noteFailure()
 	s.say(&amqp1.Detach{Handle: l.handle, Closed: true, Error: conditionOf(err)})
 }
 
@@ -233,16 +234,26 @@ func (s *session) takeDetach(d *amqp1.Detach) {
 		s.fail(errUnattached(d.Handle), 0)
 		return
 	}
-	r, closes := s.begin(0, false), d.Closed
+	r := s.begin(0, false)
 	if l.state == linkAttaching {
-		l.attached = func() { s.conn.loop.Defer(func() { l.leave(r, closes) }) }
+		l.attached = func() { s.conn.loop.Defer(func() { l.leave(r, d) }) }
 	} else {
-		l.leave(r, closes)
+		l.leave(r, d)
 	}
 }
 
-func (l *link) leave(r request, closes bool) {
-	s := l.session
+// noteFailure follows a detach with an error, from either side.
+func (l *link) noteFailure() {
+	if l.subscription != nil {
+		l.subscription.Fail()
+	}
+}
+
+func (l *link) leave(r request, d *amqp1.Detach) {
+	s, closes := l.session, d.Closed
+	if d.Error != nil {
+		l.noteFailure()
+	}
 	answer := func() {
 		if !r.finish(nil) {
 			return

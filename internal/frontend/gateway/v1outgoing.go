@@ -42,6 +42,9 @@ type outgoingLink struct {
 	// waiting counts its transfers that wait for the session's window. A flow must not pass them.
 	waiting              int
 	wantsDrain, owesFlow bool
+	// unsettled counts the deliveries that the client has yet to settle. orphaned is set once the queue has ended.
+	unsettled int
+	orphaned  *loop.Timer
 	// replies wait for credit.
 	replies []transfer
 }
@@ -88,6 +91,7 @@ func (s *session) beginDelivery(l *link, tag uint64) transferLabel {
 	label := transferLabel{id: uint32(s.deliveries), handle: uint16(l.handle), isSettled: l.isSettled || tag == 0}
 	if !label.isSettled {
 		s.unsettled.add(s.deliveries, tag, l)
+		l.unsettled++
 	}
 	s.deliveries++
 	return label
@@ -121,7 +125,7 @@ func (l *link) takeCredit(f *amqp1.Flow) {
 
 func (l *link) useCredit() {
 	switch {
-	case l.subscription == nil:
+	case l.subscription == nil || l.orphaned != nil:
 		if l.sendReplies(); l.wantsDrain {
 			l.drained()
 		}
@@ -278,15 +282,47 @@ func (s *session) takeDisposition(e *event) {
 	}
 	d := &e.delivery
 	first := int64(s.deliveries) + int64(int32(d.id-uint32(s.deliveries)))
-	s.unsettled.take(first, first+int64(int32(d.lastID-d.id)), func(tag uint64) { s.work.Settle(tag, false, e.outcome) })
+	s.unsettled.take(first, first+int64(int32(d.lastID-d.id)), func(tag uint64, l *link) {
+		s.work.Settle(tag, false, e.outcome)
+		l.unsettled--
+		l.reviewOrphan()
+	})
 	if !d.isSettled {
 		s.say(&amqp1.Disposition{Role: amqp1.Sender, First: d.id, Last: d.lastID, Settled: true, State: amqp1.State{Code: d.state}})
 	}
 }
 
-// Cancelled implements broker.Sink.
+// orphanPatience is how long a link whose queue has ended may go without settling anything.
+const orphanPatience = time.Minute
+
+// Cancelled implements broker.Sink. A library answers a detach by itself, and its application can settle nothing after that.
+// So the link stays until it holds nothing. If its client settles no more, it is detached all the same, and its queue keeps those jobs.
 func (s *session) Cancelled(consumerTag string) {
-	if l := s.consumers[consumerTag]; l != nil {
+	l := s.consumers[consumerTag]
+	if l == nil {
+		return
+	}
+	l.orphaned = s.conn.loop.After(orphanPatience, l.detachOrphan)
+	l.reviewOrphan()
+	if l.state == linkAttached && l.wantsDrain && l.credit() > 0 {
+		l.drained()
+	}
+}
+
+// reviewOrphan follows each settlement.
+func (l *link) reviewOrphan() {
+	switch {
+	case l.orphaned == nil:
+	case l.unsettled > 0:
+		l.session.conn.loop.Reset(l.orphaned, orphanPatience)
+	default:
+		l.orphaned.Stop()
+		l.session.conn.loop.Defer(l.detachOrphan)
+	}
+}
+
+func (l *link) detachOrphan() {
+	if l.session.state == channelOpen {
 		l.fail(errQueueDeleted(l.queue))
 	}
 }
@@ -301,6 +337,7 @@ func (l *link) unsubscribe(done func()) {
 		done()
 		return
 	}
+	l.orphaned.Stop()
 	lastSeen := s.LastBegun()
 	l.subscription.Stop(l.lastSentTag)
 	s.sendWaiting()

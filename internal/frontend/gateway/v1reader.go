@@ -109,12 +109,12 @@ func (p *v1Parser) follow(e *event, performative amqp1.Performative, session *in
 	case *amqp1.End:
 		p.cutOffSession(e.channel)
 		p.forget(e.channel)
-		e.method, e.id = &amqp.ChannelClose{}, idChannelClose
+		e.method, e.id = &amqp.ChannelClose{Code: codeOf(f.Error)}, idChannelClose
 	case *amqp1.Close:
 		for channel := range p.sessions {
 			p.cutOffSession(channel)
 		}
-		e.method, e.id = &amqp.ConnectionClose{}, idConnectionClose
+		e.method, e.id = &amqp.ConnectionClose{Code: codeOf(f.Error)}, idConnectionClose
 	default:
 		return violation(amqp1.IllegalState, "unexpected %T on an open connection", f)
 	}

@@ -158,6 +158,7 @@ func (s *session) takeFlow(f *amqp1.Flow) {
 func (s *session) dropped() {
 	s.releaseLinks(s.admittedLinks)
 	for _, l := range s.links {
+		l.orphaned.Stop()
 		l.dropReplies()
 		l.discardDynamicQueue()
 	}

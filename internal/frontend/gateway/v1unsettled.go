@@ -23,12 +23,13 @@ func (u *unsettled) add(number, tag uint64, l *link) {
 }
 
 // take settles those of the deliveries from first to last that are unsettled.
-func (u *unsettled) take(first, last int64, settle func(tag uint64)) {
+func (u *unsettled) take(first, last int64, settle func(tag uint64, l *link)) {
 	i, _ := slices.BinarySearchFunc(u.entries, first, func(e sent, number int64) int { return cmp.Compare(e.number, number) })
 	for ; i < len(u.entries) && u.entries[i].number <= last; i++ {
-		if u.wasted++; u.entries[i].link != nil {
+		u.wasted++
+		if l := u.entries[i].link; l != nil {
 			u.entries[i].link = nil
-			settle(u.entries[i].tag)
+			settle(u.entries[i].tag, l)
 		}
 	}
 	if 2*u.wasted > len(u.entries) {

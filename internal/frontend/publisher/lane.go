@@ -108,11 +108,8 @@ func (ln *lane) wait(p *flight) {
 // Keeps implements session.Keeper.
 func (ln *lane) Keeps(id uint64) bool { return ln.pb.Keeps(id) }
 
-// GoneInDoubt implements session.Doubter. Such a message follows the name too, but flagged, since the last queue may have delivered it.
-func (ln *lane) GoneInDoubt(id uint64) {
-	p := ln.pb.b.publishes.of(id)
-	p.mayBeSaved, p.Terms.Options = true, p.Terms.Options|queue.MayRepeat
-}
+// GoneInDoubt implements session.Doubter.
+func (ln *lane) GoneInDoubt(id uint64) { ln.pb.GoneInDoubt(id) }
 
 // Confirm implements session.Confirmer.
 func (ln *lane) Confirm(id uint64, err error) {
@@ -196,7 +193,7 @@ func (ln *lane) resolved(q *meta.Queue, err error, askedSeq uint64) (ended []*fl
 	}
 	for _, p := range waiting {
 		switch {
-		case uplink.Unanswered(err) && !ln.pb.keeps(p):
+		case found && p.mayBeSaved, uplink.Unanswered(err) && !ln.pb.keeps(p):
 			p.giveUp()
 			ended = append(ended, p)
 		case found:

@@ -57,7 +57,7 @@ type Client interface {
 type Commit interface {
 	// Vets is false if the messages are to be stored after all. NoteSent then precedes each copy.
 	Vets() bool
-	NoteSent(queue string)
+	NoteSent(msg *Message, queue string)
 	// Vet takes the place of sending a message to one of its queues.
 	Vet(msg *Message, q *session.Queue, to queue.Addressee, answer session.Confirmer, tag uint64)
 	// Admit follows the dispatch of each message that is vetted.
@@ -170,7 +170,7 @@ func isOutage(err error) bool { return err == session.ErrUnavailable || err == s
 
 func (p *flight) sendTo(pb *Publisher, q *session.Queue, name string, among int, answer session.Confirmer, tag uint64) {
 	if p.Committing && pb.commit != nil {
-		pb.commit.NoteSent(name)
+		pb.commit.NoteSent(&p.Message, name)
 	}
 	m := p.Stored()
 	pb.sender.Send(q, func() { q.PublishAmong(among, m, len(p.Payload.Body()), p.Terms, answer, tag) })
@@ -328,13 +328,16 @@ func (pb *Publisher) dispatch(p *flight) bool {
 			return false
 		}
 		queues = p.leaveOutVisited(&route)
+		if p.mayBeSaved && (len(queues) > 0 || route.ByName) { // See GoneInDoubt.
+			p.giveUp()
+			return true
+		}
 	}
 	p.failed = p.failed || pb.router.Met.Forbid(&route.Route)
 	p.hasFallback, p.wasByName = route.HasFallback, p.wasByName || route.ByName
 	only := len(route.Queues) == 1 && !route.ByName
-	wouldReturn := p.wouldReturn(&route)
 	for _, t := range queues {
-		form.KeepIfStranded(&p.Terms, wouldReturn || route.IsDisplacing(t))
+		form.SetStake(&p.Terms, form.StakeOf(&route.Route, p.Mandatory, route.IsDisplacing(t)))
 		p.legs++
 		pb.sequence.enter(p, t.Name, only)
 		if pb.vets(p) { // Only this handle moves to the heap.
@@ -344,7 +347,7 @@ func (pb *Publisher) dispatch(p *flight) bool {
 		}
 	}
 	if route.ByName {
-		form.KeepIfStranded(&p.Terms, wouldReturn)
+		form.SetStake(&p.Terms, form.StakeOf(&route.Route, p.Mandatory, false))
 		pb.dispatchByName(p, route.Key, route.MoreKeys, route.Queues)
 	}
 	if !p.hasFallback {
@@ -485,8 +488,12 @@ func (pb *Publisher) Confirm(id uint64, err error) {
 	pb.client.Progressed()
 }
 
-// GoneInDoubt implements session.Doubter. A message is confirmed whether it came before the deletion or after.
-func (pb *Publisher) GoneInDoubt(id uint64) { pb.b.publishes.of(id).mayBeSaved = true }
+// GoneInDoubt implements session.Doubter. If no queue takes the place of the one that has gone, it does not matter whether
+// the message came before the deletion or after. If one does, the message is given up, since a worker may have had it already.
+func (pb *Publisher) GoneInDoubt(id uint64) {
+	p := pb.b.publishes.of(id)
+	p.mayBeSaved = p.mayBeSaved || !pb.vets(p)
+}
 
 func (pb *Publisher) legEnded(p *flight) {
 	if invariant.Audits && p.legs <= 0 {
@@ -538,13 +545,4 @@ func (pb *Publisher) answer(p *flight) {
 func (pb *Publisher) noteStored(p *flight) {
 	pb.ReleaseStorage(p.charged, true)
 	p.charged = quota.Size{}
-}
-
-// wouldReturn reports whether a message is to be kept because its publisher would have it back, but for its one queue.
-// Further names in CC and BCC do not count, since they may lead to the same queue, or to none.
-func (p *flight) wouldReturn(route *router.Route) bool {
-	if route.ByName {
-		return p.Mandatory && len(route.Queues) == 0
-	}
-	return p.Mandatory && len(route.Queues) == 1
 }

@@ -81,7 +81,10 @@ func (t *Transaction) warnOfSize() {
 func (a *atomicCommit) Vets() bool { return a.partial == nil }
 
 // NoteSent implements publisher.Commit.
-func (a *atomicCommit) NoteSent(queue string) { a.targets.sentTo[queue] = true }
+func (a *atomicCommit) NoteSent(msg *publisher.Message, queue string) {
+	ts := &a.targets
+	ts.sent[queue] = ts.sent[queue].with(int(msg.Tag), ts.scout.senders[queue])
+}
 
 // begin takes step 1, after the preflight has found what the messages will take.
 func (a *atomicCommit) begin(need commitSize) {
@@ -162,7 +165,7 @@ func (a *atomicCommit) results(book queue.BookID) (results []byte) {
 		if len(to) == 0 {
 			continue
 		}
-		head, m := queue.Address{Options: a.targets.keeps[i], Commit: a.id, To: to}, msg.Stored()
+		head, m := queue.Address{Options: a.targets.stakes[i], Commit: a.id, To: to}, msg.Stored()
 		if a.wide != nil {
 			head.To, head.Book, head.Route = nil, book, a.wide.routes[i]
 		}

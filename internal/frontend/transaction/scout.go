@@ -35,6 +35,8 @@ type scout struct {
 	isStopped bool
 	// queues has the group of each name that it has met. That is zero if there is no such queue, or if it is temporary.
 	queues map[string]ident.Group
+	// senders has the messages that have met each name.
+	senders map[string]spans
 	// exchanges are those that messages have named, and that took publishes then.
 	exchanges map[string]bool
 	// subscribers are the queues that messages have reached through auto-delete exchanges.
@@ -50,7 +52,7 @@ type scout struct {
 }
 
 func newScout(b *Hub, vhost string) *scout {
-	s := &scout{b: b, vhost: vhost, queues: map[string]ident.Group{}, unsure: map[string]time.Duration{}, exchanges: map[string]bool{}}
+	s := &scout{b: b, vhost: vhost, queues: map[string]ident.Group{}, senders: map[string]spans{}, unsure: map[string]time.Duration{}, exchanges: map[string]bool{}}
 	s.router.Start(b.Node, vhost, s)
 	return s
 }
@@ -182,7 +184,11 @@ func (s *scout) routeNext() {
 
 // meet notes a name, with its group if a binding gives that. A binding is current, but a cached record may have outlived its queue.
 func (s *scout) meet(name string, g ident.Group) {
-	if _, hasMet := s.queues[name]; hasMet || publisher.IsReplyAddress(name) {
+	if publisher.IsReplyAddress(name) {
+		return
+	}
+	s.senders[name] = s.senders[name].with(s.next - 1)
+	if _, hasMet := s.queues[name]; hasMet {
 		return
 	}
 	q, isCached := s.b.Metadata.Cached(s.vhost, name)
@@ -209,6 +215,7 @@ func (s *scout) answerFor(name string, answered func()) lookupAnswer {
 			s.note(q)
 		case g == 0 || isPrompt: // A later message may follow its declare.
 			delete(s.queues, name)
+			delete(s.senders, name)
 		}
 		delete(s.unsure, name)
 		s.noteProgress()

@@ -3,7 +3,9 @@ package transaction
 import (
 	"slices"
 
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/form"
 	"github.com/drover-mq/drover/internal/frontend/publisher"
 	"github.com/drover-mq/drover/internal/frontend/uplink"
 	"github.com/drover-mq/drover/internal/queue"
@@ -19,8 +21,8 @@ type targets struct {
 	ofMessage [][]int32
 	// hasPassed says of each message that it has been routed, and that no queue has failed it.
 	hasPassed []bool
-	// keeps has queue.KeepIfStranded for each message of which any queue was asked that.
-	keeps []queue.Options
+	// stakes has, for each message, the form.Stakes that it has in any of its queues.
+	stakes []queue.Options
 	// These say how other messages have failed.
 	hasRefused, hasOutage bool
 	// addressBytes is about what the messages' addresses take so far. Once that is too much, no further queue is asked.
@@ -28,20 +30,23 @@ type targets struct {
 	isTooWide    bool
 	// scout knows the queues that the messages had when they were published.
 	scout *scout
-	// A commit that stores its messages itself asks no queue. It notes the names that it has sent to, and whether a message had no queue.
-	sentTo        map[string]bool
+	// agreed counts, for each name, those of the scout's messages for it that a queue of that name has agreed to.
+	agreed map[string]coverage
+	// A commit that stores its messages itself asks no queue. It counts those that it has sent, and notes whether a message had no queue.
+	sent          map[string]coverage
 	hasUnroutable bool
 }
 
 type target struct {
 	queue.Addressee
-	hasAgreed bool
+	// unagreed counts the messages that it has been asked about, and has not agreed to.
+	unagreed int
 }
 
 func newTargets(messages int, s *scout) targets {
 	return targets{
 		byName: map[string][]int32{}, ofMessage: make([][]int32, messages), hasPassed: make([]bool, messages),
-		keeps: make([]queue.Options, messages), scout: s, sentTo: map[string]bool{},
+		stakes: make([]queue.Options, messages), scout: s, agreed: map[string]coverage{}, sent: map[string]coverage{},
 	}
 }
 
@@ -102,22 +107,42 @@ func (a *atomicCommit) Vet(p *publisher.Message, q *session.Queue, to queue.Addr
 	}
 	i := ts.indexOf(to)
 	ts.ofMessage[message] = append(ts.ofMessage[message], i)
+	if all := ts.ofMessage[message]; p.Terms.Options&queue.KeepIfStranded != 0 { // The quarantine would name the first.
+		all[0], all[len(all)-1] = i, all[0]
+	}
 	command := queue.VetOneMore(a.id, p.Payload)
 	command.Options |= p.Terms.Options & (queue.IsBroadcast | queue.KeepIfStranded)
-	ts.keeps[message] |= p.Terms.Options & queue.KeepIfStranded
+	ts.stakes[message] |= p.Terms.Options & form.Stakes
 	command.RefuseIfFull = p.Terms.RefuseIfFull
 	if p.Origin != nil {
 		command.Data = nil // It is never dropped as a repeat.
 	}
+	ts.all[i].unagreed++
 	q.Vet(command, answer, tag, func(isRepeat bool) {
-		ts.all[i].hasAgreed = true
+		ts.all[i].unagreed--
+		ts.agreed[to.Name] = ts.agreed[to.Name].with(int(message), ts.scout.senders[to.Name])
 		if isRepeat && !a.storesItself {
 			ts.remove(message, to.Name)
 		}
 	})
 }
 
-// checkTargets ends the commit if a queue has been deleted that a message had when it was published. Otherwise it calls goOn.
+// isAccountedFor reports whether no message can have been lost with a queue that the scout has met. Either that queue
+// has agreed to all that it was asked, and so is still there, or its name has had every message that was published to it.
+func (ts *targets) isAccountedFor(name string, g ident.Group) bool {
+	published := ts.scout.senders[name].count()
+	if ts.agreed[name].count == published || ts.sent[name].count == published && !ts.hasUnroutable {
+		return true
+	}
+	isAsked, hasFailed := false, false
+	for _, i := range ts.byName[name] {
+		isAsked, hasFailed = isAsked || ts.all[i].Group == g, hasFailed || ts.all[i].unagreed > 0
+	}
+	return isAsked && !hasFailed
+}
+
+// checkTargets ends the commit if a queue has been deleted that a message had when it was published, and no
+// later queue of that name takes that message. Otherwise it calls goOn.
 func (a *atomicCommit) checkTargets(goOn func()) {
 	ts := &a.targets
 	if ts.scout.wasOvertaken && ts.hasUnroutable {
@@ -126,8 +151,7 @@ func (a *atomicCommit) checkTargets(goOn func()) {
 	}
 	var missed []string
 	for name, group := range ts.scout.queues {
-		wasSent := ts.sentTo[name] && !ts.hasUnroutable
-		if group != 0 && !wasSent && !slices.ContainsFunc(ts.byName[name], func(i int32) bool { return ts.all[i].hasAgreed }) {
+		if group != 0 && !ts.isAccountedFor(name, group) {
 			missed = append(missed, name)
 		}
 	}

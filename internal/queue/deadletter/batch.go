@@ -134,9 +134,10 @@ func (f *Forwarder) stepLoader() {
 		}
 		messages[i] = l.Message
 	}
-	if slices.ContainsFunc(b.letters, func(l *letter) bool { return l.NeedsTarget }) {
+	cannotWait := f.source.WithoutRoute() == IsQuarantined
+	if cannotWait || slices.ContainsFunc(b.letters, func(l *letter) bool { return l.NeedsTarget }) {
 		for i, s := range f.plan.standings(b) {
-			messages[i].NeedsTarget = messages[i].NeedsTarget && s.takers == 0
+			messages[i].NeedsTarget = (messages[i].NeedsTarget || cannotWait) && s.takers == 0
 		}
 	}
 	b.isWaiting = true

@@ -287,7 +287,7 @@ func (f *Forwarder) settle(c *cursor) {
 		c.quota = 0
 	}
 	if verdict == Gone {
-		f.courier.Forget(c.Target)
+		f.courier.Forget(c.Target, f.source.Outflow().Line())
 	}
 	if verdict == Gone || c.unboundAt != 0 {
 		f.review.due.AddMany(c.parcel)

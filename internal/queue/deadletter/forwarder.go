@@ -55,6 +55,8 @@ type Source interface {
 	Reserve(bytes int, granted func())
 	GiveBack(bytes int)
 	Release()
+	// WithoutRoute says what becomes of a letter that has no route, and does not have NeedsTarget.
+	WithoutRoute() Unroutable
 	// StepSoon and StepBy ask for a call of Forwarder.Step, and do not make it.
 	StepSoon()
 	StepBy(at time.Duration)
@@ -132,8 +134,8 @@ type Courier interface {
 	Knock(to Target, stamp queue.Stamp, done func(Answer))
 	// EndRound has a target refuse the rest of a round. If that works, the verdict is Refused, and taken counts the letters that it has.
 	EndRound(to Target, stamp queue.Stamp, done func(a Answer, taken int))
-	// Forget says that a target has been deleted, so Route should look again.
-	Forget(Target)
+	// Forget says that a target has been deleted, so Route should look again. It must not name that queue for any letter that the line has now.
+	Forget(Target, queue.LineStats)
 	// Inquire is for a queue that is itself a target. It withdraws a commit that the queue expects, if the source says that nothing more can come of it.
 	Inquire(id queue.CommitID, isWanted func() bool, done func())
 }

@@ -95,7 +95,7 @@ func (f *Forwarder) takeRoutes(b *batch, routes Routes) {
 	if routes.Changed {
 		f.review.epoch++
 	}
-	routes.KeepsUnroutable = routes.KeepsUnroutable || f.source.State().KeepsUnroutable()
+	routes.KeepsUnroutable = routes.KeepsUnroutable || f.source.WithoutRoute() != IsDropped
 	b.positions = b.positions[:len(routes.Targets)]
 	weight, shrunk := 0, map[*set]uint64{}
 	for i, s := range f.plan.standings(b) {

@@ -1,5 +1,15 @@
 package deadletter
 
+// Unroutable is what becomes of a letter that has no route.
+type Unroutable uint8
+
+// The possibilities.
+const (
+	Waits Unroutable = iota
+	IsQuarantined
+	IsDropped
+)
+
 // A letter that has no target is counted once the queue has freed it. Until then another leader could route it again.
 
 // noteUnrouted follows the routing of a letter that will go nowhere.

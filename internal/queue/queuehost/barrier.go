@@ -19,6 +19,13 @@ func needsBarrier(c *queue.Command) bool {
 	return c.Verb == queue.Consume || c.Verb == queue.Get || c.Verb == queue.Claim && c.Options&queue.Closes == 0
 }
 
+// mayEndWithAConsumer reports whether a declare needs the barrier too. The end of a consumer that has
+// gone must come first, or it would take along a queue that the declare's client counts on.
+func (l *leader) mayEndWithAConsumer() bool {
+	settings, _, _ := l.state().Settings()
+	return settings.AutoDelete && slices.ContainsFunc(l.links, (*link).isBusy)
+}
+
 // hold puts commands behind the barrier.
 //
 // A client whose gateway has died can reconnect elsewhere before the queue

@@ -2,6 +2,7 @@ package queuehost
 
 import (
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/room"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
 )
@@ -35,6 +36,13 @@ func (h *Host) SetClosed(g ident.Group) {
 // mustClose reports whether the queue is open although its record is closed. It has then lost the entry that closed it.
 func (m *Machine) mustClose() bool {
 	return m.wanted != nil && m.wanted.isClosed && m.lifeState() == queue.Open
+}
+
+// noteRemoval precedes a Purge or a Seal.
+func (l *leader) noteRemoval() {
+	if disks := l.host.options.Disks; disks != nil && l.lifeState() == queue.Open {
+		l.endedWithoutRoom = disks.Refusal(l.id, l.group.Config(), room.Request{Bytes: entryBytes}) != ""
+	}
 }
 
 // reviewClosure keeps the queue and its record in step.
@@ -77,10 +85,14 @@ func (m *Machine) mayTellSeal() bool {
 
 // tellSealed needs no leader: nothing changes after a seal.
 func (m *Machine) tellSealed(gateway ident.Node, epoch queue.Epoch) {
-	s := m.session(gateway, epoch)
-	u := protocol.Update{
+	u := m.lastUpdate(m.session(gateway, epoch))
+	m.host.send(gateway, u.Append(m.host.begin(protocol.KindUpdate, m.id, epoch)))
+}
+
+// lastUpdate tells a gateway exactly which of its commands a sealed queue has applied.
+func (m *Machine) lastUpdate(s *queue.Session) protocol.Update {
+	return protocol.Update{
 		Sealed: true, HasPassedAll: m.state().HasPassedAll(), Outlasts: m.state().IsFifth(),
 		Term: m.group.Term(), Applied: s.Applied, Results: s.Results, FencedThrough: s.FencedThrough,
 	}
-	m.host.send(gateway, u.Append(m.host.begin(protocol.KindUpdate, m.id, epoch)))
 }

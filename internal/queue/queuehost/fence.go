@@ -191,15 +191,6 @@ func (k *link) mayHaveDeserted() bool {
 	return settings.AutoDelete && (len(s.Awaited) > 0 || s.Busy() && k.isDown())
 }
 
-// fenceDeserters precedes a declare, which saves an auto-delete queue only from consumers that have been fenced.
-func (l *leader) fenceDeserters(declarer *link) {
-	for _, k := range l.links {
-		if k != declarer && k.isBusy() && k.isDown() && k.mayHaveDeserted() {
-			k.fence()
-		}
-	}
-}
-
 // unsure reports whether the gateway may have missed something, with nothing
 // to follow that would show it.
 func (k *link) unsure(s *queue.Session) bool {

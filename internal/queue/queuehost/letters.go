@@ -2,6 +2,7 @@ package queuehost
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"time"
 
@@ -18,6 +19,8 @@ type letters struct {
 	forwarder *deadletter.Forwarder
 	bodies    bodies
 	memory    fair.Holder
+	// deletedAt is when it first saw that the queue was deleted, or zero.
+	deletedAt time.Duration
 }
 
 func (l *leader) passLetters() {
@@ -56,6 +59,32 @@ func (t *letters) Outflow() queue.Outflow { return t.State().Store().Outflow(t.l
 func (t *letters) State() *queue.Queue { return t.leader.state() }
 func (t *letters) Propose(op queue.Op) { t.leader.log.add(op, true) }
 func (t *letters) StepSoon()           { t.leader.stepSoon() }
+
+// routeWait is how long the letters of a deleted queue wait for a route, which may be being declared again.
+const routeWait = time.Minute
+
+// slightBytes is so little that a delete would gain no room by dropping it.
+const slightBytes = 1 << 20
+
+// WithoutRoute lets a deleted queue end, since its client cannot reach it any more. Full disks have no room for its
+// letters in the quarantine, and the delete may be what is meant to free them. So only then does it drop any.
+func (t *letters) WithoutRoute() deadletter.Unroutable {
+	l := t.leader
+	if !t.State().KeepsUnroutable() {
+		return deadletter.IsDropped
+	}
+	if !t.State().WasDeleted() {
+		return deadletter.Waits
+	}
+	t.deletedAt = cmp.Or(t.deletedAt, l.now())
+	switch {
+	case l.endedWithoutRoom && l.heldBytes() > slightBytes:
+		return deadletter.IsDropped
+	case l.now() >= t.deletedAt+routeWait:
+		return deadletter.IsQuarantined
+	}
+	return deadletter.Waits
+}
 
 func (t *letters) StepBy(at time.Duration) { t.leader.wakeBy(at) }
 

@@ -121,7 +121,7 @@ func (c courier) EndRound(to deadletter.Target, stamp queue.Stamp, done func(dea
 	c.loop.After(2*ms, func() { done(answer, int(r.Messages)) })
 }
 
-func (c courier) Forget(deadletter.Target) {}
+func (c courier) Forget(deadletter.Target, queue.LineStats) {}
 
 func (c courier) Inquire(_ queue.CommitID, _ func() bool, done func()) { done() }
 

@@ -42,8 +42,11 @@ type decision struct {
 
 // Undecided keeps new consumers of other nodes from the delivery's queue, since one may be its client's.
 // The caller calls decided once, soon, and after it has given back what it will.
-func (d Delivery) Undecided() (decided func()) {
-	s, awaited := d.consumer.session, new(decision)
+func (d Delivery) Undecided() (decided func()) { return d.consumer.Undecided() }
+
+// Undecided is the same for a consumer whose end is put off.
+func (c *Consumer) Undecided() (decided func()) {
+	s, awaited := c.session, new(decision)
 	s.errands().undecided = append(s.errands().undecided, awaited)
 	return func() {
 		for _, f := range s.endDecision(awaited) {

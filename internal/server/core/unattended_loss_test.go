@@ -147,14 +147,17 @@ func TestAnUnattendedQueuesLimitsDropNothingThatAnAlternateWouldHaveGot(t *testi
 				confirmed++
 			}
 		}
-		s.isConfirmed("", "q")
+		s.must(func(done func(*amqp.Error)) {
+			s.channel.Bind(broker.Binding{Source: "amq.fanout", Destination: "q"}, done)
+		})
+		s.isConfirmed("amq.fanout", "")
 		if kept := s.keptAtEnd(); confirmed == 0 || kept != confirmed {
 			t.Errorf("with %v, %d of %d are kept", args, kept, confirmed)
 		}
 	}
 }
 
-func TestBroadcastsAndRepliesEndWithADeadSubscribersQueue(t *testing.T) {
+func TestOnlyBroadcastsEndWithADeadSubscribersQueue(t *testing.T) {
 	s := newRig(t, 1, 3).idleWorker("fanout", nil, broker.QueueDeclare{AutoDelete: true})
 	s.setCut(true)
 	s.isConfirmed("", "q")
@@ -162,8 +165,8 @@ func TestBroadcastsAndRepliesEndWithADeadSubscribersQueue(t *testing.T) {
 	waysToWork["a dead letter"](s)
 	s.bindToWork("other")
 	s.sendMandatory("work", "")
-	if kept := s.keptAtEnd(); kept != 0 {
-		t.Errorf("%d are in quarantine", kept)
+	if kept := s.keptAtEnd(); kept != 1 {
+		t.Errorf("%d are in quarantine, and one was sent to the queue by its name", kept)
 	}
 }
 

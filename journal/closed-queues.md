@@ -46,6 +46,8 @@ What a broken connection leaves in the quarantine counts for the vhost's limits,
 
 ## A publish that meets an end
 
+The second copy that this section accepts [has since been ended](bugs/publish-in-doubt-is-stored-twice.md).
+
 It is [routed again](../internal/frontend/publisher/reroute.go), to the queues that have not had it. It may then arrive after later publishes of its channel, so it is flagged `redelivered`.
 The other ways were a nack, which fails publishers for a subscriber's leaving, and a copy in the quarantine, which filled vhosts with events that had been delivered. This needs no new cluster version.
 

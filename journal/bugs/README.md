@@ -48,6 +48,16 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [backup-cannot-read-unused-queues](backup-cannot-read-unused-queues.md) | A backup could not read queues that were born idle and never used |
 | [roll-calls-a-starting-node-down](roll-calls-a-starting-node-down.md) | `drover roll` said that a node went down while its cells were still starting |
 | [returned-leaver-is-drained-before-it-has-erased](returned-leaver-is-drained-before-it-has-erased.md) | A leaver that returns shows as drained before it has erased its messages |
+| [accepted-delayed-message-is-dropped](accepted-delayed-message-is-dropped.md) | Over AMQP 1.0, an accepted delayed message was dropped if it had no route when it was due |
+| [publish-in-doubt-is-stored-twice](publish-in-doubt-is-stored-twice.md) | A publish in doubt at a queue's end was stored in the next queue too |
+| [commit-hangs-on-4097-gone-subscribers](commit-hangs-on-4097-gone-subscribers.md) | A commit never ended once over 4,096 of its subscribers had gone |
+| [delete-drops-letters-without-a-route](delete-drops-letters-without-a-route.md) | A plain delete dropped `at-least-once` letters that had no route just then |
+| [crashed-worker-ends-a-redeclared-queue](crashed-worker-ends-a-redeclared-queue.md) | A crashed worker took along a queue that was declared after its crash |
+| [commit-is-checked-by-name](commit-is-checked-by-name.md) | A commit dropped one result, because a redeclared queue took another |
+| [result-goes-with-a-queue-that-ends-first](result-goes-with-a-queue-that-ends-first.md) | A committed result was dropped if its queue ended before it arrived |
+| [close-with-an-error-counts-as-orderly](close-with-an-error-counts-as-orderly.md) | A client that closed with an error counted as having left in order |
+| [failure-drops-unmarked-jobs](failure-drops-unmarked-jobs.md) | A consumer's failure dropped the jobs of its auto-delete queue that lacked a mark |
+| [delete-drops-an-amqp-1-0-workers-jobs](delete-drops-an-amqp-1-0-workers-jobs.md) | A delete dropped the jobs that a worker of AMQP 1.0 held |
 | [new-metadata-leaders-stall-after-a-large-blackout](new-metadata-leaders-stall-after-a-large-blackout.md) | After a blackout of a million queues, each new leader of the metadata stalls and is deposed |
 | [will-follows-a-disconnect](will-follows-a-disconnect.md) | An MQTT will is sent after a DISCONNECT, if the device's next node has just been cut off |
 | [next-node-repeats-a-will](next-node-repeats-a-will.md) | An MQTT will comes twice, if the device's next node has just been cut off |

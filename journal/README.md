@@ -160,6 +160,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [order-by-key](order-by-key.md) | one message of a key at a time, and how other keys get past a backlog |
 | [letter-cursors](letter-cursors.md) | a cursor for each target of dead letters; overturns the one round that all targets shared |
 | [queue-time](queue-time.md) | a clock for TTLs that nobody can set |
+| [expiry-needs-proof](expiry-needs-proof.md) | a queue expires only on time for which some leader vouches |
 
 | mending kinds of bug, after v0.4.0 | |
 |---|---|

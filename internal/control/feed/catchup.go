@@ -54,6 +54,7 @@ func (u *catchingUp) MayLackRevocation() bool {
 }
 
 func (u *catchingUp) pulse() {
+	u.client.reach.pulse()
 	if u.noteRunning(); u.isBehind && !u.isAsking {
 		u.CatchUp(func() {})
 	}

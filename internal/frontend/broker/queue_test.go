@@ -62,6 +62,14 @@ func TestDeclareWithoutAMajority(t *testing.T) {
 	wantRefusal(t, refusal(a.purge("q")), "541 did not answer")
 }
 
+func TestADeclareSucceedsOnlyIfItHasRenewedAQueueThatCanExpire(t *testing.T) {
+	r := newRig(t)
+	r.connect(1).durable("q", amqp.Table{"x-expires": 3_600_000})
+	r.settle()
+	r.groups[r.record("q").Group].stalled = true
+	wantRefusal(t, refusal(r.connect(1).declare(QueueDeclare{Name: "q", Passive: true})), "541 did not answer")
+}
+
 func TestADeclareNeverAnswersWithCountsThatNobodyKnows(t *testing.T) {
 	r := newRig(t)
 	a := r.connect(1)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 )
@@ -89,4 +90,27 @@ func TestAConsumerThatStoodAsideForABlamedJobGoesOn(t *testing.T) {
 			t.Errorf("after %s the consumer gets nothing", name)
 		}
 	}
+}
+
+func TestAGetBesideABlamedJobCountsAsAUseOfItsQueue(t *testing.T) {
+	r := newRig(t)
+	r.connect(0).fill("in", amqp.Table{"x-crash-blames": "oldest", "x-expires": 20_000}, "1", "2")
+	crasher := &holder{app: r.connect(1), sentTag: math.MaxUint64}
+	crasher.sink = crasher
+	crasher.mustGet("in", false)
+	r.settle()
+	crasher.conn.Close(nil)
+	r.settle()
+	worker := &holder{app: r.connect(1)}
+	worker.sink = worker
+	for polls := range 12 {
+		d, err := worker.get("in", false)
+		if worker.ok(err); (d != nil) != (polls == 0) {
+			t.Fatalf("get %d gave %v", polls, d)
+		}
+		r.world.RunFor(5 * time.Second)
+	}
+	worker.Settle(1, false, Ack)
+	r.settle()
+	r.wantQueue("in", "2")
 }

@@ -169,11 +169,9 @@ func (k *link) judgeAwaited(s *queue.Session) {
 	mesh := l.host.mesh
 	k.awaitedSince = cmp.Or(k.awaitedSince, l.now())
 	waited := l.now() - k.awaitedSince
-	ended := k.forgotten || mesh.BootOf(k.gateway) > k.epoch.Boot
-	replaced := l.host.options.Replaced != nil && l.host.options.Replaced(k.gateway)
 	switch {
 	case k.dismissed:
-	case ended || waited >= awaitSilent || waited >= awaitRefusing && (mesh.Refuses(k.gateway) || replaced):
+	case k.forgotten || l.host.hasLostItsClients(k.gateway, k.epoch.Boot, waited):
 		k.dismissed = true
 		l.log.add(queue.Op{Kind: queue.Dismiss, Gateway: k.gateway, Epoch: k.epoch}, true)
 	case mesh.Alive(k.gateway):
@@ -181,6 +179,12 @@ func (k *link) judgeAwaited(s *queue.Session) {
 	default:
 		l.wakeBy(l.now() + awaitRefusing - waited%awaitRefusing)
 	}
+}
+
+// hasLostItsClients reports whether no client can still be connected to a run of a gateway that has been away for some time.
+func (h *Host) hasLostItsClients(gateway ident.Node, boot ident.Boot, away time.Duration) bool {
+	isReplaced := h.options.Replaced != nil && h.options.Replaced(gateway)
+	return h.mesh.BootOf(gateway) > boot || away >= awaitSilent || away >= awaitRefusing && (h.mesh.Refuses(gateway) || isReplaced)
 }
 
 // mayHaveDeserted reports whether the queue is auto-delete, and k's consumers may have left it unnoticed. A declare must then be logged.

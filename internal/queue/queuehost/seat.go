@@ -117,7 +117,7 @@ func (m *Machine) MayBoard() bool {
 func (l *leader) isIdle() bool {
 	hasWork := l.stepping || l.log.urgent || len(l.log.ops)+len(l.barrier.line)+l.log.inFlight > 0 || l.letters != nil || l.results != nil || l.passages != nil
 	isBackedUp := l.lettersAreHeld() || len(l.host.backups.checks[l.id]) > 0
-	return !hasWork && !isBackedUp && !l.majority.isCutOff && l.attendance == attended && l.now() >= l.leases.end
+	return !hasWork && !isBackedUp && l.vigil.isUnbroken(l.host) && l.attendance == attended && l.now() >= l.leases.end
 }
 
 // hasItsSettings is also true of a queue that was never used, and has the default settings. Those take no entry until its first command.
@@ -197,8 +197,9 @@ func (m *Machine) Wake(shelf ident.Group, seatNote []byte) {
 	m.leases = leases{} // None outlives boarding, so repeats need not wait.
 	m.clock.inherit(&s.clock, &n, m.state().Clock().Term)
 	m.outages, m.seatNote, m.askers = s.outages, seatNote, s.askers.take(m.id)
-	if s.lead != nil && (s.lead.owesReopen || s.lead.majority.isCutOff) && n.flags&isUnused != 0 {
-		m.outages.reopenUntil = m.host.loop.Now() + reopenWindow
+	m.outages.vouch, m.outages.ledTerm = vouch{}, anyTerm // The shelf's terms are not the queue's.
+	if s.lead != nil && (n.flags&isUnused == 0 || s.isUnbroken()) {
+		m.outages.vouch = vouch{anyTerm, m.host.loop.Now()}
 	}
 	if m.volatile() && (s.outages.wasOnDisk || n.flags&sawRestart != 0) { // It may have woken before the crash too, and have lost what it did then.
 		m.outages.metLeader = false

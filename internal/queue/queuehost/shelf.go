@@ -1,6 +1,7 @@
 package queuehost
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -59,7 +60,7 @@ type shelfLeader struct {
 	gateways []ident.Node
 	// hasUnused says that some seat waits for its expiry, and owesReopen that an outage has put that off.
 	hasUnused, owesReopen bool
-	majority              majorityWatch
+	vigil                 vigil
 	// waits is the line of the host's waker in which it is, if any.
 	waits urgency
 
@@ -81,6 +82,7 @@ func (h *Host) Shelf(r ShelfReplica) *Shelf {
 	s.clock.resume(r.StoredMark())
 	if s.owesRest {
 		s.clock.offset, s.clock.accuracy, s.outages.metLeader = 0, protocol.Exact, true
+		s.outages.vouch = vouch{anyTerm, time.Duration(s.formedMillis) * time.Millisecond}
 	}
 	s.countSeats()
 	h.shelves.add(s)
@@ -124,27 +126,21 @@ func (s *Shelf) tellRest(g ident.Group, seat int, to seatedSession) {
 
 // LeaderChanged is as for a Machine.
 func (s *Shelf) LeaderChanged() {
+	if l := s.lead; l != nil && l.hasUnused && !l.owesReopen {
+		s.passVigil(&l.vigil, &s.outages)
+	}
 	s.stepDown()
 	now, hasLeader := s.host.loop.Now(), s.seats.Leader() != 0
 	if s.seats.Leading() {
-		s.host.noteRunning()
-		s.lead = &shelfLeader{takeover: s.clock.beginTakeover(), majority: newMajorityWatch(now)}
-		s.lead.owesReopen = s.outages.beginLeading(now) || now < s.host.reopenUntil || s.sawRecentOutage(now)
+		s.lead = &shelfLeader{takeover: s.clock.beginTakeover()}
+		s.lead.vigil, s.lead.owesReopen = s.beginVigil(&s.outages)
 		s.reviewSoon()
 	} else if hasLeader {
 		s.clock.refresh()
 	}
-	if s.outages.noteLeader(hasLeader, now); hasLeader {
+	if s.outages.noteLeader(s.seats, now); hasLeader {
 		s.tellAskers()
 	}
-}
-
-// reopeningLasts is how long a leader may take to wake the seats whose expiry an outage has put off.
-const reopeningLasts = 5 * time.Minute
-
-// sawRecentOutage reports whether an earlier leader may have left some of those aboard.
-func (s *Shelf) sawRecentOutage(now time.Duration) bool {
-	return s.outages.reopenUntil != 0 && now < s.outages.reopenUntil+reopeningLasts
 }
 
 // Close is as for a Machine.
@@ -181,7 +177,7 @@ func (s *Shelf) review() {
 	var aboard protocol.Seats
 	var gateways []ident.Node
 	dueMillis, most := int64(queue.Never), staysAboard
-	l.hasUnused = false
+	l.hasUnused, l.owesReopen = false, l.vigil.hasMissedTime(s.host) || l.owesReopen
 	isClockSet := l.takeover.finish(s.seats.Term())
 	for seat := range s.seats.Aboard() {
 		n := readNote(s.seats.SeatNote(seat))
@@ -201,13 +197,15 @@ func (s *Shelf) review() {
 		s.owesRest = false
 		s.tellAllRest()
 	}
-	l.owesReopen = l.owesReopen && l.hasUnused
+	if !l.hasUnused { // A seat never changes, so no outage matters any more.
+		l.owesReopen, l.vigil.vouchBy, l.vigil.isCutOff = false, 0, false
+	}
 	s.host.shelves.waker.add(s, most)
 	if now >= l.tellAt {
 		l.tellAt = now + protocol.ShelfPeriod - time.Duration(s.host.loop.Rand().Int64N(int64(protocol.ShelfPeriod/4)))
 		s.tellGateways(aboard)
 	}
-	at := min(l.tellAt, s.nextVerdictAt())
+	at := min(cmp.Or(l.vigil.vouchBy, l.tellAt), l.tellAt, s.nextVerdictAt())
 	if !isClockSet {
 		at = min(at, l.takeover.until)
 	} else if millis := dueMillis - s.horizonMillis(); dueMillis != queue.Never && millis < protocol.ShelfPeriod.Milliseconds() {
@@ -310,25 +308,18 @@ func (s *Shelf) answer(gateway ident.Node, head protocol.Header, seat int, req *
 // reviewCost is that of a review of a full shelf.
 const reviewCost = 10 * sweep.Served
 
-// reopen follows an outage through which this copy went on leading.
-func (s *Shelf) reopen() sweep.Cost {
-	if s.lead == nil || !s.lead.hasUnused {
+func (s *Shelf) reviewOutages() sweep.Cost {
+	l := s.lead
+	if l == nil || !l.hasUnused {
 		return sweep.Passed
 	}
-	s.lead.owesReopen = true
+	hasEnded, hasMissedTime := l.vigil.look(&s.site), l.vigil.hasMissedTime(s.host)
+	if !hasEnded && !hasMissedTime {
+		return lookCost
+	}
+	l.owesReopen = true
 	s.reviewSoon()
 	return reviewCost
-}
-
-func (s *Shelf) reviewMajority() sweep.Cost {
-	if s.lead == nil || !s.lead.hasUnused {
-		return sweep.Passed
-	}
-	hasEnded := s.lead.majority.look(&s.site, &s.outages)
-	if hasEnded {
-		return s.reopen()
-	}
-	return lookCost
 }
 
 func (s *Shelf) hearNews(news sweep.News) sweep.Cost {
@@ -358,8 +349,11 @@ func (s *Shelf) tellSeatTime(to ident.Node, g ident.Group, seat int) {
 // MayMerge reports whether this copy leads, and knows nothing of its seats that their notes would not say.
 func (s *Shelf) MayMerge() bool {
 	l, now := s.lead, s.host.loop.Now()
-	return l != nil && l.takeover.done && !l.isDue && !l.owesReopen && !l.majority.isCutOff && now >= s.outages.doubtUntil
+	return l != nil && l.takeover.done && !l.isDue && (!l.hasUnused || s.isUnbroken()) && now >= s.outages.doubtUntil
 }
+
+// isUnbroken reports whether the shelf's leader can vouch that its seats could be used ever since they boarded.
+func (s *Shelf) isUnbroken() bool { return !s.lead.owesReopen && s.lead.vigil.isUnbroken(s.host) }
 
 // SeatNote follows MayMerge. It restates a seat's note for a new shelf that this node forms.
 func (s *Shelf) SeatNote(seat int) []byte {
@@ -384,23 +378,6 @@ func (s *Shelf) takingOver() *takeover {
 	return &s.lead.takeover
 }
 
-// lastStamp is that of the seat with the earliest deadline, by the shelf's clock.
-func (s *Shelf) lastStamp() stampedEntry {
-	first, earliest := -1, note{}
-	for seat := range s.seats.Aboard() {
-		if n := readNote(s.seats.SeatNote(seat)); first < 0 || n.dueMillis < earliest.dueMillis {
-			first, earliest = seat, n
-		}
-	}
-	if first < 0 {
-		return stampedEntry{}
-	}
-	last := lastStampOf(s.stateOf(first))
-	last.atMillis -= earliest.aheadMillis
-	last.WallAheadMillis += earliest.aheadMillis
-	for i := range last.Readings {
-		last.Readings[i].WallMillis += earliest.aheadMillis
-		last.Readings[i].UptimeMillis += earliest.aheadMillis
-	}
-	return last
-}
+// lastStamp gives none, so that only the copies' marks time an outage. A seat's stamp is from before it boarded.
+// If its queue has lost time since, as in a restart, the other seats would be given that time too.
+func (s *Shelf) lastStamp() stampedEntry { return stampedEntry{} }

@@ -247,16 +247,7 @@ func TestASessionThatMissedTheBoardingChecksOnceAndWakesNothing(t *testing.T) {
 }
 
 func TestATTLOfASleepingQueueIsTheSameWhateverHappensToItsShelf(t *testing.T) {
-	restartAll := func(w *world) {
-		for _, n := range w.nodes[:3] {
-			n.kill()
-		}
-		w.RunFor(10 * time.Second)
-		for _, n := range w.nodes[:3] {
-			n.restart()
-		}
-		w.elect(w.nodes[1])
-	}
+	restartAll := func(w *world) { w.restartAll(10 * time.Second) }
 	moveAll := func(w *world) {
 		for i := range 3 {
 			n := w.nodes[(i+1)%3]
@@ -281,6 +272,7 @@ func TestATTLOfASleepingQueueIsTheSameWhateverHappensToItsShelf(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const ttl = 10 * time.Minute
 			w := newWorld(t, 1, queue.Settings{})
+			w.giveUptimes()
 			w.nodes[3].queue.Publish(nil, 0, queue.Terms{TTLMillis: queue.LimitOf(ttl.Milliseconds())}, new(publisher), 0)
 			sent := w.Now()
 			w.RunFor(10 * ms)
@@ -298,6 +290,40 @@ func TestATTLOfASleepingQueueIsTheSameWhateverHappensToItsShelf(t *testing.T) {
 				t.Errorf("it expired after %v", took)
 			}
 		})
+	}
+}
+
+// The other seat's last stamp says that its queue's time was an hour behind this one's. It has lost that hour since, in a restart.
+func TestTimeThatAnotherSeatHasLostEndsNoTTLEarly(t *testing.T) {
+	w := emptyWorld(t, 1, queue.Settings{MessageTTLMillis: queue.LimitOf(2 * time.Hour.Milliseconds())})
+	w.giveUptimes()
+	w.found()
+	w.RunFor(5 * time.Second)
+	new(publisher).send(w.nodes[3], 1, 0)
+	w.RunFor(time.Second)
+	w.nodes[4].queue.Get(false, func(*session.Delivery, int, error) {}) // The TTL of a held message is no deadline.
+	w.RunFor(time.Minute)
+	w.mustBoard()
+
+	s := w.leader.shelf
+	other := s.keeper.stateOf(queueSeat)
+	stamp, lostMillis := other.Clock(), time.Hour.Milliseconds()
+	stamp.WallAheadMillis, stamp.Corroborated = stamp.WallAheadMillis-lostMillis, true
+	for i := range stamp.Readings {
+		stamp.Readings[i].WallMillis -= lostMillis
+		stamp.Readings[i].UptimeMillis -= lostMillis
+	}
+	if err := other.Apply(uint64(len(w.log)+1), queue.EncodeEntry(other.NowMillis(), []queue.Op{{Kind: queue.SetClock, Clock: stamp}})); err != nil {
+		t.Fatal(err)
+	}
+	s.otherState, _, _ = other.Freeze().Encode()
+
+	before, began := s.keeper.clock.nowMillis(), w.Now()
+	w.restartAll(0)
+	w.RunFor(10 * time.Second)
+	passed := time.Duration(w.leader.shelf.keeper.clock.nowMillis()-before) * ms
+	if late := w.Now() - began - passed; late < 0 || late > 100*ms {
+		t.Errorf("the shelf's clock has advanced by %v in %v", passed, w.Now()-began)
 	}
 }
 
@@ -332,11 +358,34 @@ func TestALeaderFinishesTheWakesThatAnOutageLeftToItsPredecessor(t *testing.T) {
 	first.host.shelves.waker.timer = first.loop.After(time.Hour, func() {}) // It has many other seats to wake.
 	w.elect(first)
 	back := w.Now()
-	w.RunFor(2 * reopenWindow)
+	w.RunFor(2 * lookBack)
 	w.elect(w.nodes[2])
 	w.await("the expiry", time.Hour, w.sealed)
 	if took := w.Now() - back; took < expires {
 		t.Errorf("it expired %v after the outage", took)
+	}
+}
+
+func TestACopyThatCameAfterAnOutageKnowsOfIt(t *testing.T) {
+	const expires = 10 * time.Minute
+	for outage, lasts := range map[time.Duration]time.Duration{0: expires / 2, 5 * time.Second: expires} {
+		w := newWorld(t, 1, queue.Settings{Expires: expires})
+		w.RunFor(time.Minute)
+		w.mustBoard()
+		w.RunFor(expires/2 - w.Now())
+		first := w.nodes[1]
+		first.host.shelves.waker.timer = first.loop.After(time.Hour, func() {}) // It has many other seats to wake.
+		w.elect(nil)
+		w.RunFor(outage + 3*ms)
+		w.elect(first)
+		back := w.Now()
+		w.RunFor(100 * ms)
+		w.move(w.nodes[2])
+		w.move(w.nodes[0])
+		w.await("the expiry", time.Hour, w.sealed)
+		if took := w.Now() - back; took < lasts-time.Second || took > lasts+2*time.Second {
+			t.Errorf("after an outage of %v it expired in %v", outage, took)
+		}
 	}
 }
 

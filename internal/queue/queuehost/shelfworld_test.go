@@ -18,6 +18,8 @@ type seated struct {
 	applied     int
 	// otherNote is that of seat 0. It has the same gateways, and waits for nothing.
 	otherNote []byte
+	// otherState is that of seat 0, if it differs.
+	otherState []byte
 }
 
 // shelfCopy is a node's ShelfReplica.
@@ -26,6 +28,7 @@ type shelfCopy struct {
 	*seated
 	keeper *Shelf
 	aboard [2]bool
+	mark   []byte
 }
 
 // board puts the queue on a new shelf, if its leader agrees and all its copies are at rest.
@@ -74,6 +77,26 @@ func (w *world) form(s *seated) {
 	}
 }
 
+// giveUptimes gives the machines the clocks that real ones have, by which a shelf times an outage.
+func (w *world) giveUptimes() {
+	for i, n := range w.nodes {
+		n.uptime = Uptime{Boot: uint64(i + 1), AtStart: time.Hour}
+		n.host.options.Uptime = n.uptime
+	}
+}
+
+// restartAll has all copies down for some time.
+func (w *world) restartAll(outage time.Duration) {
+	for _, n := range w.nodes[:3] {
+		n.kill()
+	}
+	w.RunFor(outage)
+	for _, n := range w.nodes[:3] {
+		n.restart()
+	}
+	w.elect(w.nodes[1])
+}
+
 func (w *world) mustBoard() {
 	w.t.Helper()
 	for end := w.Now() + 30*time.Second; !w.board(); w.RunFor(100 * ms) {
@@ -107,10 +130,20 @@ func (n *node) isSeated() bool { return n.shelf != nil && n.shelf.aboard[queueSe
 
 // takeShelf replaces the node's shelf, as a move or a restart would.
 func (n *node) takeShelf(s *seated, hasSeat bool) {
-	if n.shelf != nil && n.shelf.keeper.host == n.host {
-		n.shelf.keeper.Close()
+	var mark []byte
+	switch old := n.shelf; {
+	case old == nil:
+	case old.keeper.host != n.host:
+		mark = old.mark
+	default:
+		old.keeper.Close()
 	}
-	n.shelf = &shelfCopy{node: n, seated: s, aboard: [2]bool{true, hasSeat}}
+	if l := n.w.leader; mark == nil && l != nil && l.shelf != nil && l.shelf.seated == s {
+		mark = n.host.AdoptMark(l.shelf.keeper.Mark())
+	} else if mark == nil {
+		mark = n.host.markAt(readNote(s.note).boardedMillis)
+	}
+	n.shelf = &shelfCopy{node: n, seated: s, aboard: [2]bool{true, hasSeat}, mark: mark}
 	n.shelf.keeper = n.host.Shelf(n.shelf)
 }
 
@@ -126,11 +159,17 @@ func (s *shelfCopy) FetchSeat(_ int, indexes []uint64, maxBytes int, done func([
 	s.node.Fetch(indexes, maxBytes, done)
 }
 
-func (s *shelfCopy) StoredMark() []byte { return nil }
+func (s *shelfCopy) StoredMark() []byte { return s.mark }
 
 func (s *shelfCopy) SeatVHost(int) string { return "/" }
-func (s *shelfCopy) SeatState(int) []byte { return s.state }
 func (s *shelfCopy) SeatTerm(int) uint64  { return s.term }
+
+func (s *shelfCopy) SeatState(seat int) []byte {
+	if seat != queueSeat && s.otherState != nil {
+		return s.otherState
+	}
+	return s.state
+}
 
 func (s *shelfCopy) SeatNote(seat int) []byte {
 	return [...][]byte{s.otherNote, s.note}[seat]

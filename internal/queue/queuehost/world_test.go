@@ -74,6 +74,7 @@ type node struct {
 	applied  int
 	term     uint64
 	believes ident.Node // to lead
+	uptime   Uptime
 }
 
 func newWorld(t testing.TB, seed uint64, s queue.Settings) *world {
@@ -177,7 +178,7 @@ func (n *node) boot() {
 	n.mesh, n.port = w.net.Mesh(n.loop, n.store, 1, peer.Options{Addr: n.addr})
 	n.client = session.NewClient(n.loop, n.mesh, n, session.Limits{})
 	n.host = New(n.loop, n.mesh, Options{
-		Disks: w, SeatOf: n.seatOf,
+		Disks: w, SeatOf: n.seatOf, Uptime: n.uptime,
 		SpillBytes: w.spillBytes, SpillAfter: 50 * time.Millisecond,
 		Changed: func(ident.Group) { w.sealedSaid++ },
 		Courier: func(ident.Group) deadletter.Courier { return courier{n, new(string)} },

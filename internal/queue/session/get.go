@@ -30,13 +30,20 @@ type get struct {
 func (q *Queue) Get(autoAck bool, done func(d *Delivery, ready int, err error)) (abandon func()) {
 	g := &get{queue: q, autoAck: autoAck, done: done}
 	if s := q.session(); q.worker.isolationIn(s) != nil {
-		q.client.loop.Defer(func() { g.peeked(protocol.Counts{}, true) })
+		q.Stats(g.inspected)
 	} else if s.backlogged {
 		g.take()
 	} else {
 		s.peek(true, g.peeked)
 	}
 	return g.abandon
+}
+
+// inspected answers a worker that must be given nothing beside its suspect. The queue has heard of it all the same, since a Get is a use.
+func (g *get) inspected(_ queue.Stats, err error) {
+	if !g.abandoned {
+		g.done(nil, 0, err)
+	}
 }
 
 func (g *get) peeked(_ protocol.Counts, empty bool) {

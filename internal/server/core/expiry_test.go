@@ -88,3 +88,56 @@ func TestASlowNetworkAloneKeepsNoQueueFromExpiring(t *testing.T) {
 		})
 	}
 }
+
+// A queue's own majority is on one side, and the metadata's is on the other. Or the node of the queue's only user is alone.
+func TestAPartitionThatKeepsItsUsersOutDoesNotExpireAQueue(t *testing.T) {
+	const expires = 20 * time.Second
+	sides := map[string]func(copies, others []*machine) []*machine{
+		"two copies":      func(copies, _ []*machine) []*machine { return copies[:2] },
+		"all copies":      func(copies, _ []*machine) []*machine { return copies },
+		"its user's node": func(_, others []*machine) []*machine { return others[:1] },
+	}
+	for name, side := range sides {
+		for _, outage := range []time.Duration{30 * time.Second, 41 * time.Second} {
+			t.Run(fmt.Sprint(name, " for ", outage), func(t *testing.T) {
+				eachSeed(t, 5, func(r *rig) {
+					q := r.do(r.nodes[0], meta.DeclareQueue{VHost: "/", Name: "q", Durable: true, Args: amqp.Table{"x-expires": expires.Milliseconds()}}).Queue
+					r.RunFor(time.Second)
+					copies, others := r.holders(q.Group)
+					r.client(others[0], q).publish("m")
+					exists := func() bool {
+						with, _ := r.holders(q.Group)
+						return len(with) > 0
+					}
+					r.island = map[string]bool{}
+					for _, n := range side(copies, others) {
+						r.island[n.name] = true
+					}
+					r.RunFor(outage)
+					r.island = nil
+					if r.RunFor(expires - 2*time.Second); !exists() {
+						r.Fatal("the partition has counted towards the expiry")
+					}
+					if r.RunFor(2 * expires); exists() {
+						r.Error("the queue has not expired")
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAQueueExpiresInTimeAlthoughItMoves(t *testing.T) {
+	eachSeed(t, 6, func(r *rig) {
+		const expires = time.Minute
+		q := r.do(r.nodes[0], meta.DeclareQueue{VHost: "/", Name: "q", Durable: true, Args: amqp.Table{"x-expires": expires.Milliseconds()}}).Queue
+		due := r.Now() + expires
+		r.RunFor(20 * time.Second)
+		copies, others := r.holders(q.Group)
+		r.drain(others[0], copies...)
+		r.RunFor(due + 5*time.Second - r.Now())
+		if with, _ := r.holders(q.Group); len(with) > 0 {
+			r.Error("the queue has not expired")
+		}
+	})
+}

@@ -40,7 +40,7 @@ const (
 
 var reasons = [Reasons]struct{ name, text string }{
 	Unroutable:        {"unroutable", "no binding matched, or no queue had that name"},
-	NotSaved:          {"not_saved", "a queue was full or unavailable, so the publish is not known to be saved"},
+	NotSaved:          {"not_saved", "a queue was full or unavailable, or an MQTT connection ended first, so the publish is not known to be saved"},
 	ChannelError:      {"channel_error", "the publish was an error, such as a missing exchange or permission, or it followed one"},
 	Expired:           {"expired", "its TTL ran out"},
 	MaxLen:            {"maxlen", "the queue was over its length limit"},

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
@@ -53,10 +54,18 @@ type Presence struct {
 	Author      Author       `cbor:",omitempty"`
 }
 
-// Author is the local user who has left a will. It is zero for the holder of a token, whose rights the metadata does not know.
+// Author is the user of a connection. Before version.Seventh it is zero for one without a will, and for the holder of a token.
 type Author struct {
 	Name   string `cbor:",omitempty"`
 	Serial uint64 `cbor:",omitempty"`
+}
+
+// differsFrom is false if a is not known.
+func (a Author) differsFrom(other Author) bool { return a.Name != "" && a.Name != other.Name }
+
+// IsLocal is false for the holder of a token, whose rights the metadata does not know.
+func (a Author) IsLocal() bool {
+	return a.Name != "" && (a.Serial != 0 || !strings.HasPrefix(a.Name, auth.TokenUserPrefix))
 }
 
 // AttachDevice gives a client ID to a connection, and so ends the one that had it. Its Result has the record of the queue
@@ -69,6 +78,15 @@ type AttachDevice struct {
 	Discards bool `cbor:",omitempty"`
 	// OnlyReplaces has it do nothing unless some connection holds the client ID.
 	OnlyReplaces bool `cbor:",omitempty"`
+
+	// The rest needs version.Seventh, and goes with Yields.
+
+	// Yields has it change nothing, and answer with the Holder, unless that is Displaces or its run is out of reach.
+	Yields    bool  `cbor:",omitempty"`
+	Displaces Owner `cbor:",omitzero"`
+	// MayNotUseSession refuses it if there is such a queue, and OnlyFromItsUser if another user's connection holds the client ID.
+	MayNotUseSession bool `cbor:",omitempty"`
+	OnlyFromItsUser  bool `cbor:",omitempty"`
 }
 
 // Attachment is what a new connection finds.
@@ -78,6 +96,8 @@ type Attachment struct {
 	Subscriptions []Subscription `cbor:"2,keyasint,omitempty"`
 	// IsDiscarded says that the session's queue must be deleted.
 	IsDiscarded bool `cbor:"3,keyasint,omitempty"`
+	// Holder is set, and nothing else, if the command has yielded to that connection.
+	Holder *Owner `cbor:"4,keyasint,omitempty"`
 }
 
 // Predecessor is an earlier connection, and the run that has to finish it.
@@ -212,6 +232,12 @@ func (t *deviceTable) holds(o Owner) bool {
 	return run != nil && run.presences.Has(o.Connection)
 }
 
+// presenceOf is for a connection that holds its client ID.
+func (t *deviceTable) presenceOf(o Owner) Presence {
+	item, _ := t.runs[o.Run()].presences.Get(o.Connection)
+	return decodePresence(item.Bytes)
+}
+
 // AsHolder returns a command that changes a session only while the connection o holds its client ID.
 func AsHolder(cmd Command, o Owner) Command {
 	switch c := cmd.(type) {
@@ -252,9 +278,7 @@ func (t *deviceTable) release(o Owner, isUnaware bool) (_ Presence, wasHolder bo
 	if !t.holds(o) {
 		return Presence{}, false
 	}
-	run := t.runs[o.Run()]
-	item, _ := run.presences.Get(o.Connection)
-	p := decodePresence(item.Bytes)
+	run, p := t.runs[o.Run()], t.presenceOf(o)
 	run.presences.Delete(o.Connection)
 	delete(t.holders, p.Client)
 	if run.presences.Len() == 0 {
@@ -338,9 +362,20 @@ func (c AttachDevice) apply(s *State) (Result, *Error) {
 		return Result{}, err
 	}
 	t, found := &s.devices, new(Attachment)
-	if holder, isHeld := t.holders[c.Client]; !isHeld && c.OnlyReplaces {
+	q := s.Queues.Lookup(Name{c.Client.VHost, c.SessionQueue})
+	hasSession := q != nil && !q.HasEnded()
+	holder, isHeld := t.holders[c.Client]
+	isAnothers := isHeld && c.Yields && t.presenceOf(holder).Author.differsFrom(c.Author)
+	switch {
+	case hasSession && c.MayNotUseSession:
+		return Result{}, Errorf(Refused, "access to queue '%s' in vhost '%s' refused for user '%s'", c.SessionQueue, c.Client.VHost, c.Author.Name)
+	case isAnothers && c.OnlyFromItsUser:
+		return Result{}, Errorf(Refused, "another user's connection has the client ID '%s', and user '%s' may not read the queue of its session", c.Client.Name, c.Author.Name)
+	case c.OnlyReplaces && (!isHeld || isAnothers):
 		return Result{}, nil
-	} else if isHeld {
+	case isHeld && c.Yields && holder != c.Displaces && orphanOf(s, holder.Run()) == nil:
+		return Result{Attachment: &Attachment{Holder: &holder}}, nil
+	case isHeld:
 		endDevice(s, holder, holder.Run(), true)
 		if _, hasWill := t.due[holder]; !hasWill {
 			found.Earlier = append(found.Earlier, Predecessor{Owner: holder, Sender: holder.Run()})
@@ -352,7 +387,7 @@ func (c AttachDevice) apply(s *State) (Result, *Error) {
 	t.hold(c.Owner, c.Presence)
 	s.VHosts.weigh(v, c.weight(), +1)
 	r := Result{Changed: true, Attachment: found}
-	if q := s.Queues.Lookup(Name{c.Client.VHost, c.SessionQueue}); q != nil && !q.HasEnded() {
+	if hasSession {
 		if c.Discards {
 			t.discarded[q.Group] = true
 		}
@@ -396,9 +431,11 @@ func (c DisarmWill) apply(s *State) (Result, *Error) {
 	if !t.holds(c.Owner) {
 		return DetachDevice{Owner: c.Owner}.apply(s)
 	}
-	item, _ := t.runs[c.Owner.Run()].presences.Get(c.Owner.Connection)
-	armed := decodePresence(item.Bytes)
+	armed := t.presenceOf(c.Owner)
 	disarmed, v := Presence{Client: armed.Client}, s.VHosts.vhosts[armed.Client.VHost]
+	if s.Upgrade.Active >= version.Seventh {
+		disarmed.Author = armed.Author
+	}
 	s.VHosts.weigh(v, armed.weight(), -1)
 	s.VHosts.weigh(v, disarmed.weight(), +1)
 	t.hold(c.Owner, disarmed)
@@ -429,7 +466,7 @@ func (c ClaimWill) apply(s *State) (Result, *Error) {
 
 // isAllowed reports whether the will's author still exists, and may publish it.
 func (p *Presence) isAllowed(a *Access) bool {
-	if p.Author.Name == "" {
+	if !p.Author.IsLocal() {
 		return true
 	}
 	allows := func(writePattern, name string) bool {

@@ -2,9 +2,12 @@ package broker
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/traffic"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/form"
 	"github.com/drover-mq/drover/internal/frontend/publisher"
@@ -25,10 +28,29 @@ func (c *Conn) SetClientID(id string) {
 
 // Author names the user whose rights decide whether the connection's will is sent.
 func (c *Conn) Author() meta.Author {
-	if c.bearer.token != nil {
-		return meta.Author{}
+	switch {
+	case c.bearer.token == nil:
+		return meta.Author{Name: c.user, Serial: c.userSerial}
+	case c.b.version() >= version.Seventh:
+		return meta.Author{Name: c.user}
 	}
-	return meta.Author{Name: c.user, Serial: c.userSerial}
+	return meta.Author{}
+}
+
+// EarliestSentAt is the earliest that the client can have sent what is being read. It is in the past after a standstill of the node.
+func (c *Conn) EarliestSentAt() time.Duration { return c.sentAt() }
+
+// NoteUnsent counts a message that has been read, and is given to no channel. isRefused says that it is an error, or follows one.
+// isMissed says that its client waits for an answer, and so learns of that.
+func (c *Conn) NoteUnsent(m amqp.Message, isRefused, isMissed bool) {
+	switch n := (counts{conn: c}); {
+	case isRefused:
+		n.failed(m)
+	case isMissed:
+		n.noteExit(m, traffic.NotSaved, traffic.Refused)
+	default:
+		n.noteExit(m, traffic.NotSaved, traffic.Dropped)
+	}
 }
 
 // MayPublish refuses a message for a topic exchange that the user's permissions do not cover.

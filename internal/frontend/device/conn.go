@@ -10,16 +10,6 @@ import (
 	"github.com/drover-mq/drover/internal/mqtt"
 )
 
-const (
-	// lingerMax is how long the publishes that a client has sent before it left may still take.
-	// Once a successor waits for them, they have lingerOustedMax.
-	lingerMax       = 10 * time.Second
-	lingerOustedMax = time.Second
-	// An ousted connection looks so often, and so many times, whether its client's last packets have been read.
-	oustPause    = 20 * time.Millisecond
-	oustLooksMax = 25
-)
-
 // Wire is a connection's socket. Its methods run on the loop.
 type Wire interface {
 	// Sink answers for the client's bytes. What concerns messages goes to the Conn instead.
@@ -45,11 +35,13 @@ type Wire interface {
 	// Note logs a refusal that does not end the connection.
 	Note(what string, err *amqp.Error)
 	// Fail closes the connection, which refuses it if it has yet to be accepted. Cut does not wait for the client to read.
-	// The wire calls Abort at once, and End later.
+	// The wire calls Shut at once, and End later.
 	Fail(err *amqp.Error)
 	Cut(err *amqp.Error)
-	// HangUp answers a DISCONNECT. The wire calls End later.
+	// HangUp answers a DISCONNECT. It may be repeated. The wire calls End later.
 	HangUp()
+	// Age is how long the socket has been open.
+	Age() time.Duration
 }
 
 type state uint8
@@ -75,16 +67,23 @@ type Conn struct {
 	client  meta.Name
 
 	state state
+	// begunAt is the earliest that its client can have sent the CONNECT, and progressAt when it last got on with a packet.
+	begunAt, progressAt time.Duration
 	// attachedAt is when it heard that it holds its client ID. isAttaching says that it has asked, and has no answer.
-	attachedAt  time.Duration
-	isAttaching bool
+	attachedAt                time.Duration
+	isAttaching, awaitsHolder bool
+	// withdrawnClaim is the one that it has not made, since its client had hung up.
+	withdrawnClaim *meta.AttachDevice
 	// sendsWill holds from the CONNACK of a client with a will to its DISCONNECT.
 	sendsWill, hasDisconnected bool
 	// hasEnded says that End has been called, and isClosed that the broker's connection has closed too.
 	hasEnded, isEvicted, isClosed bool
-	isOusted                      bool
-	successors                    []func(fate)
-	timer                         *loop.Timer // bounds its lingering or its closing
+	// isOusted says that it must end for another. isUnseated says that it is known not to hold its client ID any longer.
+	isOusted, isUnseated bool
+	// isRefused says that it has failed for a publish that was its client's mistake.
+	isRefused  bool
+	successors []func(fate)
+	timer      *loop.Timer // watches its progress while it leaves
 
 	// unsentWills has the routing keys of its predecessors' wills that some queue has yet to save. Its publishes must not overtake those.
 	unsentWills []string
@@ -102,9 +101,17 @@ type Conn struct {
 type request struct {
 	*mqtt.Packet
 	costBytes int64
-	// isRetained says that the metadata has this publish.
-	isRetained bool
+	retention retention
 }
+
+// retention says how far the metadata is with a publish that asks to be retained.
+type retention uint8
+
+const (
+	unretained retention = iota
+	retaining
+	retained
+)
 
 // Connect takes over a connection of the broker's, and opens its channel. The wire must then call Start.
 func (h *Hub) Connect(w Wire, b *broker.Conn, hello *mqtt.Connect) *Conn {
@@ -115,6 +122,7 @@ func (h *Hub) Connect(w Wire, b *broker.Conn, hello *mqtt.Connect) *Conn {
 	c.session = session{conn: c, isClean: hello.IsClean}
 	b.SetClientID(c.client.Name)
 	c.channel = b.OpenSession(c)
+	c.begunAt = min(h.loop.Now()-w.Age(), b.EarliestSentAt())
 	h.conns[c.owner.Connection] = c
 	return c
 }
@@ -128,40 +136,22 @@ func (c *Conn) ClientID() string { return c.client.Name }
 // isServing reports whether the client can still be told anything.
 func (c *Conn) isServing() bool { return c.state <= open }
 
-// fail leaves the client to connect again, and to repeat what has not been answered. MQTT 3.1.1 has no other way to refuse.
-func (c *Conn) fail(err *amqp.Error) {
-	switch {
-	case !c.isServing():
-	case c.state == open && c.HasGone(): // The wire is about to end by itself, and may yet bring a DISCONNECT.
-		c.Note("dropped the last packets of an MQTT client", err)
-	default:
-		c.Fail(err)
-	}
-	c.Abort()
-}
-
 func fromMetadata(err error) *amqp.Error { return amqp.Errorf(amqp.InternalError, "%w", err) }
 
 // Receive takes a packet, and later frees its cost.
 func (c *Conn) Receive(p *mqtt.Packet, costBytes int64) {
 	switch {
-	case c.hasDisconnected:
-	case p.Type == mqtt.Disconnect:
-		if c.sendsWill { // Its publishes may wait for long. If this fails, the end of the connection drops the will.
-			c.hub.metadata.DoIf(meta.DisarmWill{Owner: c.owner}, nil, func(meta.Result, error) {})
-		}
-		c.sendsWill, c.hasDisconnected = false, true
-		c.HangUp()
-	case !c.isServing():
+	case p.Type == mqtt.Disconnect && !c.hasDisconnected:
+		c.disconnect()
+	case c.isLeaving():
+		c.Drop(p, costBytes)
+		return
 	case p.Type == mqtt.PingReq && c.state == open:
 		c.Send([]byte(mqtt.PingResp))
 	case p.Type == mqtt.PubAck && (c.backlogPublishes == 0 || isRetainedID(p.ID)): // An ack may pass anything but a publish.
 		c.acknowledge(p.ID)
 	default:
-		if p.Type == mqtt.Publish {
-			c.backlogPublishes++
-		}
-		c.backlog = append(c.backlog, request{Packet: p, costBytes: costBytes})
+		c.enqueue(request{Packet: p, costBytes: costBytes})
 		c.Resume()
 		return
 	}
@@ -174,19 +164,38 @@ func (c *Conn) Resume() {
 		return
 	}
 	c.isPumping = true
-	for (c.state == open || c.state == lingering) && !c.isBusy && !c.isAttaching && len(c.backlog) > 0 {
+	for c.state < aborted && !c.isBusy && len(c.backlog) > 0 && !c.mustWait(&c.backlog[0]) {
 		next := &c.backlog[0]
-		if next.Type == mqtt.Publish && !next.isRetained && (c.HoldsPublishes() || c.followsAWill(next.Message)) {
-			break
+		retains := next.Retains && next.retention == unretained && !c.publishes.isRepeat(next.Packet)
+		if retains || next.Type == mqtt.Subscribe || next.Type == mqtt.Unsubscribe {
+			if hasBegun := c.claimPosthumously(); hasBegun {
+				continue
+			}
 		}
-		if next.Retains && !next.isRetained && !c.publishes.isRepeat(next.Packet) {
+		if retains {
 			c.retainNext()
 		} else {
+			c.noteProgress()
 			c.serve(c.takeNext())
 		}
 	}
 	c.isPumping = false
 	c.advanceEnd()
+}
+
+// mustWait reports whether the first request of the backlog must.
+func (c *Conn) mustWait(r *request) bool {
+	if c.isUnseated || c.state == connecting && !c.hasDisconnected {
+		return true
+	}
+	return r.Type == mqtt.Publish && r.retention == unretained && (c.HoldsPublishes() || c.followsAWill(r.Message))
+}
+
+func (c *Conn) enqueue(r request) {
+	if r.Type == mqtt.Publish {
+		c.backlogPublishes++
+	}
+	c.backlog = append(c.backlog, r)
 }
 
 func (c *Conn) takeNext() request {
@@ -232,106 +241,22 @@ func (c *Conn) answer(packet []byte) {
 
 func (c *Conn) carryOn() {
 	c.isBusy = false
+	c.noteProgress()
 	c.hub.loop.Defer(c.Resume)
 }
 
-// Abort drops the packets that wait.
-func (c *Conn) Abort() {
-	if c.state >= aborted {
-		return
-	}
-	c.state = aborted
-	for len(c.backlog) > 0 {
-		c.Free(c.takeNext().costBytes)
-	}
-	c.hub.loop.Defer(c.advanceEnd)
-}
-
-// End says that the socket has closed. isEvicted is as for the broker's Evict.
-func (c *Conn) End(isEvicted bool) {
-	c.hasEnded, c.isEvicted, c.state = true, isEvicted, max(c.state, lingering)
-	c.deliveries.held = nil
-	if len(c.backlog) > 0 || c.isBusy {
-		c.timer = c.hub.loop.After(lingerMax, c.Abort)
-	}
-	c.Resume()
-}
-
-// advanceEnd closes the broker's connection once there is nothing left to give it, and then leaves the rest to an errand.
-// So a will follows its client's publishes, and a successor follows both.
-func (c *Conn) advanceEnd() {
-	if hasWork := c.state == lingering && (c.isBusy || len(c.backlog) > 0); !c.hasEnded || hasWork {
-		return
-	}
-	if c.state != closing {
-		c.closeBroker()
-	}
-	if !c.isClosed || c.isAttaching || c.hub.conns[c.owner.Connection] != c {
-		return
-	}
-	delete(c.hub.conns, c.owner.Connection)
-	e := c.hub.errandFor(c.owner).await(c.successors...)
-	if c.sendsWill {
-		e.claim()
-	} else if c.hub.checkVersion() == nil {
-		e.forget()
-	} else {
-		e.end(fate{IsSent: true})
-	}
-}
-
-func (c *Conn) closeBroker() {
-	c.state = closing
-	c.timer.Stop()
-	c.session.retry.Stop()
-	closed := func() {
-		c.isClosed = true
-		c.hub.loop.Defer(c.advanceEnd)
-	}
-	switch {
-	case c.isEvicted:
-		c.broker.Evict(closed)
-	case c.hasDisconnected:
-		c.broker.Close(closed)
-	default:
-		c.broker.Close(nil) // Its client has failed.
-		c.broker.Close(closed)
-	}
-}
-
-var errOusted = amqp.Errorf(amqp.ConnectionForced, "another connection has its client ID, or its node was given up for dead")
-
-// oust ends a connection that no longer holds its client ID. It first reads what its client has sent, which may end with a DISCONNECT.
-func (c *Conn) oust(done func(fate)) {
-	if done != nil {
-		c.successors = append(c.successors, done)
-	}
-	if c.isOusted {
-		return
-	}
-	c.isOusted = true
-	isServed, looks := c.MarkInput(), 0
-	var look func()
-	look = func() {
-		switch looks++; {
-		case !c.isServing() || c.hasDisconnected:
-			c.hub.loop.After(lingerOustedMax, c.Abort)
-		case looks < oustLooksMax && !isServed():
-			c.hub.loop.After(oustPause, look)
-		default:
-			c.hub.stats.Takeovers++
-			c.Cut(errOusted)
-		}
-	}
-	c.hub.loop.Post(look)
-}
-
 // Failed implements broker.Sink.
-func (c *Conn) Failed(err *amqp.Error) { c.fail(err) }
+func (c *Conn) Failed(err *amqp.Error) {
+	c.isRefused = err.Code == amqp.AccessRefused || err.IsMistake()
+	c.fail(err)
+}
+
+// HasGone implements broker.Sink. A request outlasts its client, since the claim to the client ID keeps it from undoing a later one.
+func (c *Conn) HasGone() bool { return c.state >= aborted }
 
 // Cancelled implements broker.Sink.
 func (c *Conn) Cancelled(string) {
-	c.fail(amqp.Errorf(amqp.ConnectionForced, "the session's queue '%s' was deleted, or has another consumer", c.session.queue))
+	c.failSession(amqp.Errorf(amqp.ConnectionForced, "the session's queue '%s' was deleted, or has another consumer", c.session.queue))
 }
 
 // Returned implements broker.Sink. No publish is mandatory.

@@ -38,7 +38,7 @@ type deliveries struct {
 // Deliver implements broker.Sink.
 func (c *Conn) Deliver(d broker.Delivery) {
 	switch ds := &c.deliveries; {
-	case !c.isServing(): // It goes back when the channel closes.
+	case c.isLeaving(): // It goes back when the channel closes.
 	case c.state == connecting || ds.holds > 0 || len(ds.held) > 0:
 		ds.held = append(ds.held, d)
 	default:
@@ -48,7 +48,7 @@ func (c *Conn) Deliver(d broker.Delivery) {
 
 func (c *Conn) releaseHeld() {
 	ds := &c.deliveries
-	if c.state != open || ds.holds > 0 {
+	if c.state != open || c.hasDisconnected || ds.holds > 0 {
 		return
 	}
 	held := ds.held
@@ -123,7 +123,7 @@ func (c *Conn) sendRetained(filters []meta.Subscription, subAck []byte, done fun
 		done()
 	}
 	switch {
-	case len(filters) == 0:
+	case len(filters) == 0 || c.isLeaving():
 		answer()
 		ds.holds--
 		c.releaseHeld()
@@ -145,9 +145,9 @@ func (c *Conn) readRetained(q meta.RetainedQuery, first func()) {
 	ds := &c.deliveries
 	c.hub.metadata.Retained(q, func(page *meta.RetainedPage, err error) {
 		if err != nil {
-			c.fail(fromMetadata(err))
+			c.failSession(fromMetadata(err))
 		}
-		if first(); c.state != open {
+		if first(); c.isLeaving() || err != nil {
 			return
 		}
 		ds.afterPage = c.readNextRetained

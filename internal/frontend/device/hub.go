@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/internal/net/inquiry"
@@ -32,7 +33,7 @@ const (
 	// orphanGrace is how long a node must have been down before its clients are given up.
 	orphanGrace = 5 * time.Second
 	// takeoverPatience is how long a new connection waits for a word from the node of an earlier one. That says within
-	// busyAfter if it needs longer. busyMax is well beyond what it can need, unless it cannot reach the metadata.
+	// busyAfter if it needs longer. busyMax is well beyond what it can need after the last packet, unless it cannot reach the metadata.
 	takeoverPatience = 2 * time.Second
 	busyAfter        = 500 * time.Millisecond
 	busyMax          = 10 * time.Second
@@ -79,9 +80,11 @@ type fate struct {
 	meta.OwedWill
 }
 
-// progress has the fate of a connection if that has ended. IsBusy asks for the question again.
+// progress has the fate of a connection if that has ended. IsBusy asks for the question again,
+// and IsWorking adds that the connection is still carrying out its client's packets, which has a bound of its own.
 type progress struct {
 	HasEnded, IsBusy bool
+	IsWorking        bool `cbor:",omitempty"`
 	Fate             fate
 }
 
@@ -102,7 +105,10 @@ func NewHub(l loop.Loop, b *broker.Broker, metadata Metadata, mesh *peer.Mesh, s
 			reply(progress{})
 			return
 		}
-		busy := l.After(busyAfter, func() { reply(progress{IsBusy: true}) })
+		busy := l.After(busyAfter, func() {
+			c := h.conns[p.Owner.Connection]
+			reply(progress{IsBusy: true, IsWorking: c != nil && c.owner == p.Owner && c.state < aborted})
+		})
 		h.finish(p.Owner, func(f fate) {
 			if busy.Pending() {
 				busy.Stop()
@@ -134,7 +140,9 @@ func (h *Hub) checkVersion() *meta.Error {
 	return meta.CheckDevices(cluster.Upgrade.Active)
 }
 
-// finish ends a connection whose client ID is no longer its own, and sends its will. done may be nil.
+func (h *Hub) isSeventh() bool { return h.metadata.Cluster().Upgrade.Active >= version.Seventh }
+
+// finish ends a connection, and sends its will. done is as for oust.
 func (h *Hub) finish(o meta.Owner, done func(fate)) {
 	if c := h.conns[o.Connection]; c != nil && c.owner == o {
 		c.oust(done)
@@ -144,33 +152,45 @@ func (h *Hub) finish(o meta.Owner, done func(fate)) {
 }
 
 // succeed waits until an earlier connection has ended, or its node has not answered, which then learns of the end from a roll call.
-// Silence decides nothing about a will. It only makes this node ask the metadata.
-func (h *Hub) succeed(p meta.Predecessor, done func(fate)) {
-	h.succeedBy(h.loop.Now()+busyMax, p, done)
-}
-
-func (h *Hub) succeedBy(deadline time.Duration, p meta.Predecessor, done func(fate)) {
-	askMetadata := func() {
-		if p.WillKey != "" {
+// Silence decides nothing about a will. It only makes this node ask the metadata. isSilent says that the node has just been asked in vain.
+func (h *Hub) succeed(p meta.Predecessor, isSilent bool, done func(fate)) {
+	answered := func(f fate, isAnswered bool) {
+		switch {
+		case isAnswered:
+			done(f)
+		case p.WillKey != "":
 			h.errandFor(p.Owner).await(done).claim()
-		} else {
+		default:
 			done(fate{IsSent: true})
 		}
 	}
+	if isSilent {
+		answered(fate{}, false)
+	} else {
+		h.askToFinish(p, answered)
+	}
+}
+
+// askToFinish has a node end a connection, and waits for as long as that one carries out its client's packets.
+func (h *Hub) askToFinish(p meta.Predecessor, done func(_ fate, isAnswered bool)) {
+	h.askToFinishBy(h.loop.Now()+busyMax, p, done)
+}
+
+func (h *Hub) askToFinishBy(deadline time.Duration, p meta.Predecessor, done func(_ fate, isAnswered bool)) {
 	switch n, _ := h.metadata.Cluster().Node(p.Sender.Node); {
 	case p.Sender == h.self:
-		h.finish(p.Owner, done)
+		h.finish(p.Owner, func(f fate) { done(f, true) })
 	case n.Down || n.Boot > p.Sender.Boot:
-		askMetadata()
+		done(fate{}, false)
 	default:
 		h.desk.Ask(p.Sender.Node, p, takeoverPatience, func(answer progress, _ bool) {
 			switch {
-			case answer.HasEnded:
-				done(answer.Fate)
+			case answer.IsWorking:
+				h.askToFinish(p, done)
 			case answer.IsBusy && h.loop.Now() < deadline:
-				h.succeedBy(deadline, p, done)
+				h.askToFinishBy(deadline, p, done)
 			default:
-				askMetadata()
+				done(answer.Fate, answer.HasEnded)
 			}
 		})
 	}

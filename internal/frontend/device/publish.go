@@ -9,7 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/mqtt"
 )
 
-// One command has at most so many retained messages, and ends with the one that takes it to so many bytes.
+// One command has the retained messages among at most so many publishes, and ends with the one that takes it to so many bytes.
 const (
 	retainedBatchMax   = 256
 	retainedBatchBytes = 32 << 10
@@ -86,6 +86,7 @@ func (c *Conn) Published(tag uint64, _ int, isSaved bool) {
 	this, refusal := &p.unanswered[tag-p.answeredTag-1], p.refusal
 	this.isSettled, p.refusal = true, nil
 	c.Working(-1)
+	c.noteProgress()
 	if !isSaved && this.qos > 0 {
 		p.hasLostOne = true
 		c.fail(cmp.Or(refusal, errNotSaved))
@@ -103,9 +104,12 @@ func (c *Conn) Published(tag uint64, _ int, isSaved bool) {
 	if len(p.unanswered) == 0 {
 		p.unanswered = nil
 	}
+	if p.unanswered == nil && c.hasDisconnected {
+		c.hub.loop.Defer(c.advanceEnd)
+	}
 }
 
-// retainNext gives the metadata the retained publishes that the backlog begins with. They are routed only
+// retainNext gives the metadata the retained ones among the publishes that the backlog begins with. They are routed only
 // afterwards, so a subscription that is made meanwhile gets each in one way or the other.
 func (c *Conn) retainNext() {
 	if c.attachedAt == 0 { // It may have waited in a cut for any time, and no claim fences it.
@@ -116,17 +120,22 @@ func (c *Conn) retainNext() {
 	cmd, bytes := meta.PutRetained{VHost: c.client.VHost, Holder: c.owner}, 0
 	for i, r := range c.backlog[:min(len(c.backlog), retainedBatchMax)] {
 		isRepeat := c.publishes.isRepeat(r.Packet) || r.QoS == 2 && slices.ContainsFunc(c.backlog[:i], func(earlier request) bool { return earlier.ID == r.ID })
-		if !r.Retains || isRepeat || bytes >= retainedBatchBytes || c.followsAWill(r.Message) {
+		if r.Type != mqtt.Publish || isRepeat || bytes >= retainedBatchBytes || c.followsAWill(r.Message) {
 			break
 		}
-		err := cmp.Or(c.broker.MayPublish(r.Message), checkRetainedSize(r.Message))
-		if err != nil && len(cmd.Messages) == 0 {
-			c.fail(err)
+		err := c.broker.MayPublish(r.Message)
+		if err == nil && r.Retains {
+			err = checkRetainedSize(r.Message)
+		}
+		if err != nil && i == 0 {
+			c.Failed(err)
 			return
 		} else if err != nil {
 			break
 		}
-		cmd.Messages, bytes = append(cmd.Messages, r.Message), bytes+len(r.Message)
+		if r.Retains {
+			cmd.Messages, bytes, c.backlog[i].retention = append(cmd.Messages, r.Message), bytes+len(r.Message), retaining
+		}
 	}
 	wanted := func() error {
 		if c.state >= aborted {
@@ -141,8 +150,10 @@ func (c *Conn) retainNext() {
 		if err != nil {
 			c.fail(fromMetadata(err))
 		}
-		for i := range min(len(c.backlog), len(cmd.Messages)) {
-			c.backlog[i].isRetained = true
+		for i := range min(len(c.backlog), retainedBatchMax) {
+			if r := &c.backlog[i]; r.retention == retaining {
+				r.retention = retained
+			}
 		}
 		c.isBusy = false
 		c.Resume()

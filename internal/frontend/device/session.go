@@ -31,6 +31,9 @@ var consumePauses = backoff.Policy{First: 20 * time.Millisecond, Most: 500 * tim
 // durableQueue is named as in RabbitMQ, so that its permissions, policies and exported sessions fit.
 func durableQueue(clientID string) string { return queuePrefix + clientID + "qos1" }
 
+// cleanQueue is RabbitMQ's name for the queue of a session's subscriptions with QoS 0.
+func cleanQueue(clientID string) string { return queuePrefix + clientID + "qos0" }
+
 func (h *Hub) randomText() string { return fmt.Sprintf("%08x", h.loop.Rand().Uint32()) }
 
 // session is a client's queue and its bindings. The queue is made by the first subscription.
@@ -72,18 +75,21 @@ func (s *session) resume(done func(isPresent bool)) {
 		c.fail(err)
 		return
 	}
+	if !c.isServing() {
+		done(true)
+		return
+	}
 	patience := c.hub.loop.After(resumePatience, func() { done(true) })
 	s.consume(func(err *amqp.Error) {
 		hasExpired, isAwaited := err != nil && err.Code == amqp.NotFound, patience.Pending()
 		patience.Stop()
-		switch {
-		case hasExpired && isAwaited:
+		if hasExpired && isAwaited {
 			s.queue, s.bindings = "", nil
-			done(false)
-		case err != nil:
-			c.fail(err)
-		case isAwaited:
-			done(true)
+		} else if err != nil {
+			c.failSession(err)
+		}
+		if isAwaited {
+			done(!hasExpired)
 		}
 	})
 }
@@ -97,7 +103,7 @@ func (s *session) consume(done func(*amqp.Error)) {
 	attempt = func() {
 		c.channel.ConsumeAside(broker.Consume{Queue: s.queue, Tag: "mqtt", Exclusive: true}, func(err *amqp.Error) {
 			isInUse := err != nil && err.Code == amqp.AccessRefused && c.broker.MayUseQueue(auth.Read, s.queue) == nil
-			if isInUse && c.isServing() && c.hub.loop.Now() < giveUpAt {
+			if isInUse && !c.isLeaving() && c.hub.loop.Now() < giveUpAt {
 				s.retry = c.hub.loop.After(consumePauses.Pause(attempts), attempt)
 				attempts++
 				return
@@ -121,15 +127,16 @@ type change struct {
 	*session
 	packet *mqtt.Packet
 	// granted has a code for each filter so far, and made has those that were not refused.
-	granted []byte
-	made    []meta.Subscription
-	done    func()
+	granted   []byte
+	made      []meta.Subscription
+	hasFailed bool
+	done      func()
 }
 
 func (ch *change) next() {
 	c, p, i := ch.conn, ch.packet, len(ch.granted)
 	switch subscribes := p.Type == mqtt.Subscribe; {
-	case c.state >= aborted, subscribes && !c.isServing():
+	case c.state >= aborted, ch.hasFailed, c.attachedAt == 0, ch.isClean && !c.isServing():
 		ch.done()
 	case i < len(p.Filters) && subscribes:
 		ch.subscribe(p.Filters[i], min(p.QoSs[i], 1))
@@ -152,8 +159,10 @@ func (ch *change) note(qos byte, err *amqp.Error) {
 		c.Note("refused an MQTT subscription", err)
 		qos = mqtt.Refused
 	case err != nil:
-		c.fail(err)
+		ch.hasFailed = true
+		c.failSession(err)
 	}
+	c.noteProgress()
 	ch.granted = append(ch.granted, qos)
 	c.hub.loop.Post(ch.next)
 }
@@ -200,7 +209,7 @@ func (s *session) declare(done func(*amqp.Error)) {
 	d := broker.QueueDeclare{Name: durableQueue(c.client.Name), Durable: true, IgnoresCounts: true}
 	d.Args = amqp.Table{"x-message-deduplication": true} // For wills: see withID.
 	if s.isClean {                                       // Its name is new, so that it need not wait for the end of its predecessor's.
-		d.Name, d.Durable, d.Exclusive = queuePrefix+c.client.Name+"qos0-"+c.hub.randomText(), false, true
+		d.Name, d.Durable, d.Exclusive = cleanQueue(c.client.Name)+"-"+c.hub.randomText(), false, true
 	} else if expiry := c.hub.sessionExpiry; expiry > 0 {
 		d.Args["x-expires"] = expiry.Milliseconds()
 	}
@@ -211,9 +220,11 @@ func (s *session) declare(done func(*amqp.Error)) {
 	c.channel.DeclareQueue(d, func(_ broker.QueueInfo, err *amqp.Error) {
 		if err == nil {
 			s.queue = d.Name
+		}
+		if err == nil && !c.isLeaving() {
 			s.consume(func(err *amqp.Error) {
 				if err != nil {
-					c.fail(err)
+					c.failSession(err)
 				}
 			})
 		}

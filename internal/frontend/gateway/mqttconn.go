@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/frontend/broker"
@@ -64,14 +65,18 @@ func (w *deviceWire) start() {
 
 func (w *deviceWire) receive(e *event) {
 	c := w.conn
-	if packet, isPacket := e.performative.(*mqtt.Packet); isPacket && w.device != nil && c.state < connFailed {
+	packet, isPacket := e.performative.(*mqtt.Packet)
+	switch {
+	case isPacket && w.device != nil && c.state < connFailed:
 		w.device.Receive(packet, e.costBytes)
-		return
-	}
-	if e.err != nil {
+	case isPacket && w.device != nil:
+		w.device.Drop(packet, e.costBytes)
+	case e.err != nil:
 		c.fail(e.err, 0)
+		fallthrough
+	default:
+		c.free(e.costBytes)
 	}
-	c.free(e.costBytes)
 }
 
 // sayClose can give a reason only in place of the CONNACK.
@@ -81,7 +86,7 @@ func (w *deviceWire) sayClose(err *amqp.Error) {
 	}
 	w.conn.push(output{kind: outEnd})
 	if w.device != nil {
-		w.device.Abort()
+		w.device.Shut(err == w.conn.eviction)
 	}
 }
 
@@ -146,6 +151,11 @@ func (w *deviceWire) Cut(err *amqp.Error) {
 
 // HangUp implements device.Wire.
 func (w *deviceWire) HangUp() { w.conn.end() }
+
+// Age implements device.Wire.
+func (w *deviceWire) Age() time.Duration {
+	return max(0, time.Since(time.UnixMilli(w.conn.info.ConnectedUnixMillis)))
+}
 
 // addPacket appends a whole packet.
 func (e *encoding) addPacket(packet []byte, t *terms) {

@@ -11,6 +11,8 @@ import (
 // requestBytesMax bounds a packet that is no PUBLISH.
 const requestBytesMax = 64 << 10
 
+var unreadMQTTPublish any = unreadPublish{mqtt.Exchange, unknownName}
+
 // mqttParser turns the packets of MQTT into events.
 type mqttParser struct {
 	*reader
@@ -56,10 +58,11 @@ func (p *mqttParser) parse() (needBytes int, _ *amqp.Error) {
 // measure refuses a packet that is too large as soon as it has begun.
 func (p *mqttParser) measure() (sizeBytes int, _ *amqp.Error) {
 	kind, size, err := mqtt.Measure(p.in.unread)
-	switch {
+	switch p.refused = nil; {
 	case err != nil:
 		return 0, amqp.Errorf(amqp.FrameError, "%v", err).AsMistake()
 	case kind == mqtt.Publish:
+		p.refused = unreadMQTTPublish
 		return size, broker.CheckBodySize(uint64(max(0, size-mqtt.PublishOverheadMax)), p.contents.bodyBytesMax)
 	case size > requestBytesMax:
 		return 0, amqp.Errorf(amqp.FrameError, "a %v has %d bytes, and may have %d", kind, size, requestBytesMax).AsMistake()

@@ -5,9 +5,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/amqp1"
-	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/traffic"
-	"github.com/drover-mq/drover/internal/mqtt"
 )
 
 // GivenName is what the client calls its connection, if anything.
@@ -40,17 +38,13 @@ func (s *Server) Traffic(q traffic.Query) (a traffic.Answer) {
 	return a
 }
 
-// An unreadPublish is the address of a basic.publish whose content was refused.
+// An unreadPublish is the address of a publish whose content was refused.
 type unreadPublish struct{ exchange, routingKey string }
 
 // noteUnread counts a refusal by the reader, if that is of a publish over AMQP 0-9-1 or MQTT.
 func (c *conn) noteUnread(e *event) {
-	switch to, isPublish := e.performative.(unreadPublish); {
-	case c.broker == nil:
-	case isPublish:
+	if to, isPublish := e.performative.(unreadPublish); isPublish && c.broker != nil {
 		c.broker.NoteUnread(to.exchange, to.routingKey, e.err)
-	case c.device != nil && e.err.Limit == health.MessageBytes:
-		c.broker.NoteUnread(mqtt.Exchange, unknownName, e.err)
 	}
 }
 

@@ -3,6 +3,7 @@ package devicetest
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/loop"
@@ -26,6 +27,8 @@ type Client struct {
 	IsOutOfReach bool
 	// HasHungUp shows its close to the node before the packets that precede that.
 	HasHungUp bool
+	// IsBlocked has the wire hold publishes back, as under an alarm.
+	IsBlocked bool
 	OnMessage func(Message)
 	OnAnswer  func(id uint16)
 
@@ -38,14 +41,16 @@ type Client struct {
 	// HeldBytes is the cost of the packets that the node has yet to free.
 	HeldBytes int64
 
-	loop   loop.Loop
-	conn   *device.Conn
-	lastID uint16
+	loop      loop.Loop
+	conn      *device.Conn
+	lastID    uint16
+	dialedAt  time.Duration
+	isEvicted bool
 }
 
 // Dial connects as a user whose password is taken to be right.
 func Dial(l loop.Loop, b *broker.Broker, hub *device.Hub, hello mqtt.Connect) *Client {
-	c := &Client{loop: l, Answers: map[uint16][]byte{}}
+	c := &Client{loop: l, dialedAt: l.Now(), Answers: map[uint16][]byte{}}
 	l.Post(func() {
 		conn, err := b.Connect(hello.User, hello.VHost, wire{c: c}.Fail)
 		if err != nil {
@@ -107,7 +112,10 @@ func (c *Client) Drop() { c.loop.Post(func() { c.end(false) }) }
 
 // Evict is what a drain does.
 func (c *Client) Evict() {
-	c.loop.Post(func() { wire{c: c}.Fail(amqp.Errorf(amqp.ConnectionForced, "this node is being taken out of service")) })
+	c.loop.Post(func() {
+		c.isEvicted = true
+		wire{c: c}.Fail(amqp.Errorf(amqp.ConnectionForced, "this node is being taken out of service"))
+	})
 }
 
 func (c *Client) end(isEvicted bool) {
@@ -129,11 +137,12 @@ func (w wire) HasGone() bool            { return w.c.IsClosed || w.c.HasHungUp }
 func (w wire) Accept(isPresent bool)    { w.c.IsAccepted, w.c.IsSessionPresent = true, isPresent }
 func (w wire) Skip(tag uint64)          { w.AfterSending(func() { w.c.conn.Channel().Passed(tag) }) }
 func (w wire) AfterSending(done func()) { w.c.loop.Defer(done) }
-func (w wire) HoldsPublishes() bool     { return false }
+func (w wire) HoldsPublishes() bool     { return w.c.IsBlocked }
 func (w wire) Working(int)              {}
 func (w wire) Free(costBytes int64)     { w.c.HeldBytes -= costBytes }
 func (w wire) Note(string, *amqp.Error) {}
 func (w wire) Cut(err *amqp.Error)      { w.Fail(err) }
+func (w wire) Age() time.Duration       { return w.c.loop.Now() - w.c.dialedAt }
 func (w wire) HangUp()                  { w.c.end(false) }
 
 func (w wire) Ping(answered func()) {
@@ -145,7 +154,7 @@ func (w wire) Ping(answered func()) {
 func (w wire) Fail(err *amqp.Error) {
 	if !w.c.IsClosed {
 		w.c.Err = err
-		w.c.conn.Abort()
+		w.c.conn.Shut(w.c.isEvicted)
 		w.c.end(true)
 	}
 }

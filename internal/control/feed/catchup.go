@@ -54,7 +54,7 @@ func (u *catchingUp) MayLackRevocation() bool {
 }
 
 func (u *catchingUp) pulse() {
-	u.client.reach.pulse()
+	u.client.Reach.pulse()
 	if u.noteRunning(); u.isBehind && !u.isAsking {
 		u.CatchUp(func() {})
 	}

@@ -23,9 +23,6 @@ type Reach struct {
 // An absence is the last time that a node was down. Its end is zero while it lasts.
 type absence struct{ began, ended time.Duration }
 
-// Reach returns the client's.
-func (c *Client) Reach() *Reach { return &c.reach }
-
 func (r *Reach) pulse() {
 	if !r.client.subscribed() {
 		return

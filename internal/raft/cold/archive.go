@@ -26,35 +26,59 @@ func (s *Space) SetAside(dir string, done func(error)) {
 	st.loop.Go(func() { err = st.files.link(s.name, held, dir) }, func() { done(err) })
 }
 
-// setOrphansAside moves files into a new set-aside directory. The space counts as busy until
-// that is done, so a new copy of its replica never writes to a file that has been set aside.
-func (s *Space) setOrphansAside(orphans Set) {
+// setUnnamedAside moves files, and copies blocks, into a new set-aside directory. The space counts as busy until
+// that is done, so its replica never writes to a file that has been set aside, or over a block that has yet to be.
+func (s *Space) setUnnamedAside(u unnamed) {
+	s.busy = true
+	s.store.settingAside++
+	s.trySettingAside(u)
+}
+
+func (s *Space) trySettingAside(u unnamed) {
 	st := s.store
 	finish := func(err error) {
 		if err != nil {
 			st.writeFailed(err)
-			st.loop.After(orphansRetryAfter, func() { s.setOrphansAside(orphans) })
+			st.loop.After(orphansRetryAfter, func() { s.trySettingAside(u) })
 			return
 		}
 		s.busy = false
+		st.settingAside--
+		st.acceptLossIfSafe()
 		s.work()
 	}
-	s.busy = true
+	if bytes := diskBytes(u.blocks.Len()); bytes > 0 && st.options.HasRoom != nil && !st.options.HasRoom(bytes) {
+		st.loop.After(retryAfter, func() { s.trySettingAside(u) })
+		return
+	}
 	st.log.NewAside(fmt.Sprint("the log has lost its record of these cold files of group ", s.name.Group), func(dir string, err error) {
 		if dir == "" {
 			st.writeFailed(err) // As on a full disk. Nothing was left behind, so it may try again soon.
-			st.loop.After(time.Second, func() { s.setOrphansAside(orphans) })
+			st.loop.After(retryAfter, func() { s.trySettingAside(u) })
 			return
 		} else if err != nil {
 			finish(err)
 			return
 		}
-		st.loop.Go(func() {
-			if err = st.files.link(s.name, orphans, dir); err == nil {
-				err = st.files.free(s.name, orphans, nil)
-			}
-		}, func() { finish(err) })
+		st.loop.Go(func() { err = st.files.moveAside(s.name, u, dir) }, func() { finish(err) })
 	})
+}
+
+func (f *files) moveAside(n Name, u unnamed, dir string) error {
+	if err := f.link(n, u.files, dir); err != nil {
+		return err
+	}
+	aside := &files{fs: f.fs, dir: path.Join(dir, path.Base(Directory)), span: f.span}
+	for rest := u.blocks; len(rest) > 0; {
+		e := Extent{rest[0].From, min(rest[0].To, f.file(rest[0].From).To)}
+		r := f.read(n, e, anywhere)
+		if err := aside.write(n, []chunk{{address: e.From, data: r.data}}, manner{}); err != nil {
+			return err
+		}
+		copied := Extent{e.From, e.From + uint64(len(r.data))}
+		rest = rest.Minus(SetOf(copied)).Minus(r.damaged)
+	}
+	return f.free(n, u.files, nil)
 }
 
 func (f *files) link(n Name, held Set, aside string) error {

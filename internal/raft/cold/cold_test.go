@@ -83,8 +83,10 @@ func (r *rig) start() {
 	r.end, r.live = state.Uint(), readSet(state)
 	r.space.Open(r, ReadManifest(state))
 	r.must(state.Err())
-	r.store.Sweep()
+	r.store.Sweep(holdsNone)
 }
+
+func holdsNone(Name) bool { return false }
 
 func (r *rig) crash() {
 	r.loop.Kill()
@@ -546,7 +548,7 @@ func TestErasureLeavesNothingWheneverThePowerFails(t *testing.T) {
 			if r.RunFor(time.Duration(r.Rand().IntN(2000)) * time.Microsecond); seed%2 == 0 {
 				r.crash()
 				r.openStore()
-				r.store.Sweep()
+				r.store.Sweep(holdsNone)
 			}
 			r.RunUntil(time.Second, r.store.Empty)
 			r.disk.Crash(r.Rand())
@@ -563,7 +565,7 @@ func TestFilesThatTheLogHasForgottenAreSetAside(t *testing.T) {
 	r.settle()
 	r.crash()
 	r.openStore() // The replica is not opened.
-	r.store.Sweep()
+	r.store.Sweep(holdsNone)
 	r.settle()
 	if aside := wal.ListAside(r.disk); len(aside) != 1 || aside[0].Bytes < 6*BlockBytes || !r.store.Empty() {
 		t.Errorf("set aside: %+v", aside)

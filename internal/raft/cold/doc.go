@@ -20,7 +20,8 @@
 //
 // Two rules make a crash safe. A manifest calls a range stored only after it was
 // synced. And a range is freed only after a checkpoint that omits it is durable.
-// Whatever else a crash leaves in the files is swept away after the next start.
+// Whatever else a crash leaves in the files is swept away after the next start. If the log
+// has lost records, its manifests may be old ones, and that is set aside first.
 //
 // # On disk
 //

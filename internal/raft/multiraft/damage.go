@@ -164,12 +164,7 @@ func (h *Host) dropUnreadable(s *wal.Stream, cause error) {
 		h.shelves.dropUnreadable(s, cause)
 	}
 	h.Distrust(id)
-	s.SetAside("its checkpoint could not be read", func(_ string, err error) {
-		if err != nil {
-			h.opts.Log.Warn("cannot set an unreadable copy aside", "group", id, "cause", err)
-		}
-	})
-	s.Forget()
+	s.Abandon("its checkpoint could not be read")
 }
 
 // Salvaged is a Machine some of whose bytes an operator can give up. Zeros then take their place in its blocks.

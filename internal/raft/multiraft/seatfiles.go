@@ -40,6 +40,12 @@ func (s *Shelf) SeatCold(i int) *cold.Space {
 	return s.replica.host.opts.Cold.Space(cold.Name{Group: s.table.Group(i), Replica: s.replica.replica})
 }
 
+// hasSeat reports whether some cold files are a seat's. One without blocks may have boarded before its old ones were freed.
+func (ss *Shelves) hasSeat(n cold.Name) bool {
+	s, _ := ss.Seat(n.Group)
+	return s != nil && s.replica.replica == n.Replica
+}
+
 // Unfilled yields the groups whose seats lack blocks.
 func (s *Shelf) Unfilled() iter.Seq[ident.Group] {
 	return func(yield func(ident.Group) bool) {

@@ -16,7 +16,11 @@ const exportBatchBytes = 1 << 20
 // that are damaged are left out. If the device fails to read one, its whole file is kept. The stream
 // itself is unchanged, and may be erased at any time; a caller that wants the copy first waits for done.
 func (s *Stream) SetAside(reason string, done func(name string, err error)) {
-	s.log.setAside(slices.Concat([]place{s.checkpointAt, s.stateAt}, s.held.places, s.entries), reason, done)
+	s.log.setAside(s.places(), reason, done)
+}
+
+func (s *Stream) places() []place {
+	return slices.Concat([]place{s.checkpointAt, s.stateAt}, s.held.places, s.entries)
 }
 
 func (l *Log) setAside(places []place, reason string, done func(name string, err error)) {

@@ -305,7 +305,8 @@ func (r *recovery) readBatches(s *segment, file []byte, catalog listing) error {
 		next := earliest(findBatchHeader(file, s.salt, offset+1), catalog.firstFrom(offset+1))
 		if !known && next < 0 {
 			// A torn write, or unused space. If a later segment has batches, it was neither.
-			r.replay.addHole(place{s.number, uint32(offset), 0})
+			h, _ := decodeBatchHeader(file[min(offset, len(file)):], s.salt, offset)
+			r.replay.addLostBatch(s.number, file, offset, min(offset+h.length, len(file)))
 			return nil
 		}
 		r.fault(s, corrupt("segment %d has a damaged batch at offset %d", s.number, offset))
@@ -313,7 +314,7 @@ func (r *recovery) readBatches(s *segment, file []byte, catalog listing) error {
 			batch, known = summarizeDamaged(file, s.salt, offset)
 		}
 		if !known {
-			r.replay.addHole(place{s.number, uint32(offset), 0})
+			r.replay.addLostBatch(s.number, file, offset, min(next, len(file)))
 			s.usedBytes = next
 			continue
 		}
@@ -459,6 +460,7 @@ func (r *recovery) checkManifest() (inUse func(number uint32) bool, err error) {
 // A disk that refuses does not stop it: the writer tries again.
 func (r *recovery) settle() {
 	l := r.log
+	l.rescuer.resume()
 	r.keepLeftovers()
 	if l.head().salt == 0 {
 		// The first write finds no file, and makes one.

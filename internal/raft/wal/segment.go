@@ -75,6 +75,7 @@ type segment struct {
 
 	begun       traffic
 	retiredIn   uint64 // the first batch whose manifest omits it
+	unrescued   int    // its records that have yet to be set aside
 	readers     int    // jobs off the loop that read its files
 	cataloguing int    // batches and jobs that are yet to write its catalog
 }

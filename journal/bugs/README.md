@@ -46,6 +46,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [partition-expires-a-queue-in-use](partition-expires-a-queue-in-use.md) | A partition expired a queue whose declares were being answered |
 | [drain-hides-an-outage-from-expiry](drain-hides-an-outage-from-expiry.md) | An outage in a drain did not put off `x-expires` |
 | [idle-neighbour-ends-a-ttl-early](idle-neighbour-ends-a-ttl-early.md) | A TTL ended early, because another idle queue set the shelf's clock |
+| [large-message-skips-readable-headers](large-message-skips-readable-headers.md) | A message of over 256 KiB was sent with headers that its reader's library cannot read |
 | [restart-sets-purged-messages-aside](restart-sets-purged-messages-aside.md) | A restart set the files of purged queues aside, and a drain then left them on the disk |
 | [start-destroys-what-it-should-set-aside](start-destroys-what-it-should-set-aside.md) | After a lost batch, a start destroyed sound entries and cold blocks that it should have set aside |
 | [dead-connection-waits-for-room](dead-connection-waits-for-room.md) | A dead connection whose publish waited for room kept its exclusive queues and its memory |

@@ -112,3 +112,15 @@ func TestOnlyTheLibraryThatWritesTheTagLAndTheMoverAreSentIt(t *testing.T) {
 		same(t, quirks&amqp.LacksTagL == 0, isSent)
 	}
 }
+
+func TestALargeMessagesHeadersAreReadableToo(t *testing.T) {
+	s, mover := startWithMover(t)
+	h := bytes.Replace(amqp.Properties{Headers: amqp.Table{"long": int64(5e9)}}.Encode(), []byte("longl"), []byte("longL"), 1)
+	confirm, err := mover.PublishWithDeferredConfirm("", "q", false, false, verbatim.Publishing(h, make([]byte, 1<<20)))
+	check(t, err)
+	same(t, confirm.Wait(), true)
+	_, consumer := s.channel091(t, amqp091.Config{})
+	d, _, err := consumer.Get("q", true)
+	check(t, err)
+	same(t, d.Headers, amqp091.Table{"long": int64(5e9)})
+}

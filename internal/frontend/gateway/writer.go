@@ -299,7 +299,7 @@ func (c *conn) writeLarge(o *output, e *encoding) (open bool) {
 	}
 	_, _, header, body := o.message.Parts()
 	e.addMethod(o)
-	e.bytes = amqp.AppendContentHeader(e.bytes, o.channel, header.WithoutSections(), len(body))
+	e.bytes = amqp.AppendContentHeader(e.bytes, o.channel, c.terms.shown(header), len(body))
 	for part := range slices.Chunk(body, c.terms.frameBytesMax-amqp.FrameOverhead) {
 		if e.bytes = amqp.AppendFrame(e.bytes, amqp.FrameBody, o.channel, part); len(e.bytes) < writeBytes {
 			continue

@@ -253,6 +253,12 @@ func (a *answerer) do(q asked) {
 		} else {
 			complete()
 		}
+	case meta.RestoreRetained:
+		if err := meta.CheckRestoreRetained(a.state.Upgrade.Active); err != nil {
+			a.refuse(q, err)
+		} else {
+			complete()
+		}
 	case meta.Remove:
 		if err := a.tracker.roster.checkRemoval(c.Selection); err != nil {
 			a.refuse(q, err)

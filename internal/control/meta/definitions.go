@@ -136,6 +136,7 @@ func (c Import) apply(s *State) (total Result, _ *Error) {
 		return total, err
 	}
 	defer s.noteImport(c)
+	defer s.asRestore()()
 	try := func(what func() string, cmd Command) *Error {
 		r, err := c.under(cmd).apply(s)
 		if err == nil && !r.Changed {

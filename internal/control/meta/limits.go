@@ -406,6 +406,9 @@ func (s *State) checkRoomFor(v *vhost, name string, added, others weight) *Error
 func (t *VHostTable) mayGrow(total, own, limit int64) bool {
 	const parts = 8 // Each half of the margin is one part of the limit.
 	leftForAll, leftForSmall := limit+limit/parts-total, limit+2*limit/parts-total
+	if t.step.isRestoring {
+		return leftForSmall+t.step.allowance(limit) > 0
+	}
 	return own < parts*leftForAll || own < min(limit/int64(max(len(t.vhosts), 1)), leftForSmall)
 }
 

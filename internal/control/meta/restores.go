@@ -67,6 +67,8 @@ type RestoreRun struct {
 	Defines []uint64 `cbor:",omitempty"`
 	// Fills is by the queue that is filled.
 	Fills map[ident.Group]Fill `cbor:",omitempty"`
+	// Retained counts, by vhost, the backup's retained messages that it has dealt with. It needs version.Seventh.
+	Retained map[string]uint64 `cbor:",omitempty"`
 }
 
 // FillStage is how far a restore has come with one queue. Within a stage, the queue's own receipts say more.
@@ -150,7 +152,7 @@ func (rs *restores) OpenRestores() (scopes []string) {
 func cloneRestores(runs []*RestoreRun) (cloned []*RestoreRun) {
 	for _, r := range runs {
 		c := *r
-		c.Fills = maps.Clone(r.Fills)
+		c.Fills, c.Retained = maps.Clone(r.Fills), maps.Clone(r.Retained)
 		cloned = append(cloned, &c)
 	}
 	return cloned
@@ -221,6 +223,9 @@ func (c BeginRestore) apply(s *State) (Result, *Error) {
 		default:
 			r.Open, r.GivenUp = false, true
 		}
+	}
+	if c.Again && !run.Again {
+		run.Retained = nil
 	}
 	slices.Sort(defines)
 	run.Again, run.GivenUp, run.Defines = run.Again || c.Again, false, slices.Compact(defines)
@@ -307,16 +312,17 @@ func (c EndRestore) apply(s *State) (Result, *Error) {
 
 // forgetOldRestores follows the end of one. Those that have nothing to say go first, so that repeats push out no other.
 func (rs *restores) forgetOldRestores(latest *RestoreRun) {
-	ended, fills := 1, len(latest.Fills)
+	ended, fills := 1, len(latest.Fills)+len(latest.Retained)
 	slices.Reverse(rs.Restores)
 	rs.Restores = slices.DeleteFunc(rs.Restores, func(r *RestoreRun) bool {
 		if r.Open || r == latest {
 			return false
 		}
-		if len(r.Fills)+len(r.Defines) == 0 || ended >= endedRestoresMax || fills >= endedFillsMax {
+		items := len(r.Fills) + len(r.Defines) + len(r.Retained)
+		if items == 0 || ended >= endedRestoresMax || fills >= endedFillsMax {
 			return true
 		}
-		ended, fills = ended+1, fills+len(r.Fills)+len(r.Defines)
+		ended, fills = ended+1, fills+items
 		return false
 	})
 	slices.Reverse(rs.Restores)
@@ -372,6 +378,7 @@ func (rs *restores) endFills(q *Queue) {
 func (rs *restores) forgetFills(vhost string) {
 	rs.Restores = slices.DeleteFunc(rs.Restores, func(r *RestoreRun) bool {
 		maps.DeleteFunc(r.Fills, func(_ ident.Group, f Fill) bool { return f.VHost == vhost })
+		delete(r.Retained, vhost)
 		return r.VHost == vhost
 	})
 }

@@ -15,6 +15,7 @@ import (
 // rights is the part of the State that has the names of the vhosts, the users, their permissions and the limits.
 // Each change publishes a new Access. The methods for commands return what the audit list is to say, or "" if nothing has changed.
 type rights struct {
+	step    *step
 	current *Access
 }
 
@@ -147,7 +148,7 @@ const accessBytesMax = 192 << 20
 
 // checkRoom refuses a new user or permission. A change of one is never refused, since it may revoke something.
 func (r *rights) checkRoom(exists bool, active version.Number) *Error {
-	if exists || active < version.Sixth || r.current.table.Bytes() < accessBytesMax {
+	if exists || active < version.Sixth || int64(r.current.table.Bytes()) < accessBytesMax+r.step.allowance(accessBytesMax) {
 		return nil
 	}
 	return Errorf(Precondition, "the cluster has no room for more users or permissions: they take %d MiB (%w)", accessBytesMax>>20, health.CatalogMemory)

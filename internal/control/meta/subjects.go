@@ -49,6 +49,8 @@ func Subjects(cmd Command) []Subject {
 		return []Subject{{aClientID, c.Client.VHost, c.Client.Name}}
 	case PutRetained:
 		return c.subjects()
+	case RestoreRetained:
+		return PutRetained{VHost: c.VHost, Messages: c.Messages}.subjects()
 	case PutVHost:
 		return inVHosts(aVHost, c.Name)
 	case DeleteVHost:

@@ -274,6 +274,15 @@ paths:
       responses:
         "200": {description: The answer., content: {application/cbor: {}}}
         default: {$ref: "#/components/responses/Refusal"}
+  /v1/import/step:
+    post:
+      operationId: importStep
+      summary: Take one step of the import of a large file
+      description: Only for `drover definitions import`, `drover restore` and `drover migrate` of the same release. The body and the answer may change.
+      requestBody: {required: true, content: {application/cbor: {}}}
+      responses:
+        "200": {description: The answer., content: {application/cbor: {}}}
+        default: {$ref: "#/components/responses/Refusal"}
   /metrics/queues:
     get:
       operationId: queueMetrics

@@ -67,6 +67,7 @@ func (s *server) v1() []web.Route {
 		web.Admin("POST "+BackupRetainedPath, cborHandler(s, web.BodyBytesMax, s.backupRetained)),
 		web.Admin("POST "+RestorePath, cborHandler(s, restorationBytesMax, s.restore)),
 		web.Admin("POST "+RestoreRecordPath, cborHandler(s, recordBytesMax, s.restoreRecord)),
+		web.Admin("POST "+ImportStepPath, cborHandler(s, ImportStepBytesMax, s.importStep)),
 	}
 }
 

@@ -79,6 +79,8 @@ type restoring struct {
 	awaitsRoutes, mayLackRoutes bool
 	// retained are those of the selection.
 	retained retainedMessages
+	// active is the version of the cluster that it restores into.
+	active version.Number
 	// origin is the cluster that the backup was made of.
 	origin        string
 	isSameCluster bool
@@ -136,8 +138,9 @@ func (j *Job) Restore(ctx context.Context, s *Summary, o RestoreOptions) (*Resto
 	if err != nil {
 		return nil, err
 	}
-	if active := policy.RulesIn(existing.rest).Version; active < version.Fifth || active < version.Sixth && r.report.Retained > 0 {
-		return nil, fmt.Errorf("%w: the cluster has version %d, and could drop restored messages. Upgrade it, and run `drover upgrade finalize` first", ErrRefused, active)
+	r.active = policy.RulesIn(existing.rest).Version
+	if r.active < version.Fifth || r.active < version.Sixth && r.report.Retained > 0 {
+		return nil, fmt.Errorf("%w: the cluster has version %d, and could drop restored messages. Upgrade it, and run `drover upgrade finalize` first", ErrRefused, r.active)
 	}
 	if err := r.survey(ctx); err != nil {
 		return nil, err

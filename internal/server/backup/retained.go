@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
@@ -50,18 +51,41 @@ func (all retainedMessages) selected(s Selection) (kept retainedMessages, count 
 }
 
 // restoreRetained keeps a topic's present message, which is newer, unless definitions are overwritten.
+// A vhost that has no room for them is a gap, and holds up no other.
 func (r *restoring) restoreRetained(ctx context.Context) error {
 	for _, vhost := range slices.Sorted(maps.Keys(r.retained)) {
-		for rest := r.retained[vhost]; len(rest) > 0; {
-			count, bytes := 0, 0
-			for ; count < len(rest) && bytes < retainedBatchBytes; count++ {
-				bytes += len(rest[count])
-			}
-			if _, err := r.Cluster.Record(ctx, meta.PutRetained{VHost: vhost, Messages: rest[:count], KeepsExisting: !r.OverwriteDefinitions}); err != nil {
+		all := r.retained[vhost]
+		for from := 0; from < len(all); {
+			result, err := r.putRetained(ctx, vhost, from, firstBatch(all[from:]))
+			if err != nil {
 				return fmt.Errorf("the retained messages of vhost %q: %w", vhost, err)
 			}
-			rest = rest[count:]
+			next := min(int(result.Ticket), len(all))
+			if len(result.Skipped) > 0 {
+				r.gaps.add(Gap{VHost: vhost, Reason: fmt.Sprintf("%d of its retained messages are not restored, and a repeat goes on with them: %s", len(all)-next, result.Skipped[0])})
+			}
+			if len(result.Skipped) > 0 || next == 0 { // Or another command has finished this restore.
+				break
+			}
+			from = next
 		}
 	}
 	return nil
+}
+
+// putRetained answers as a meta.RestoreRetained does. Before version.Seventh the cluster keeps no count, and applies its ordinary bounds.
+func (r *restoring) putRetained(ctx context.Context, vhost string, from int, batch []amqp.Message) (meta.Result, error) {
+	if r.active < version.Seventh {
+		_, err := r.Cluster.Record(ctx, meta.PutRetained{VHost: vhost, Messages: batch, KeepsExisting: !r.OverwriteDefinitions})
+		return meta.Result{Ticket: uint64(from + len(batch))}, err
+	}
+	return r.Cluster.Record(ctx, meta.RestoreRetained{Number: r.number, VHost: vhost, From: uint64(from), Messages: batch, KeepsExisting: !r.OverwriteDefinitions})
+}
+
+func firstBatch(messages []amqp.Message) []amqp.Message {
+	count := 0
+	for bytes := 0; count < len(messages) && bytes < retainedBatchBytes; count++ {
+		bytes += len(messages[count])
+	}
+	return messages[:count]
 }

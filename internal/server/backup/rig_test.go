@@ -47,7 +47,9 @@ type cluster struct {
 	awaitsRoutes  bool
 	view          meta.Cluster
 	imported      json.RawMessage
-	isSixth       bool
+	// active is the version that its export names, if that is above version.Fifth.
+	active          version.Number
+	catalogBytesMax int64
 }
 
 type machine struct {
@@ -278,7 +280,7 @@ func (c *cluster) Record(_ context.Context, cmd meta.Command) (meta.Result, erro
 
 func (c *cluster) order(cmd meta.Command) meta.Outcome {
 	encoded, _ := meta.EncodeCommand(cmd)
-	out, _ := c.metadata.Apply(meta.Entry{Requests: []meta.Request{{Command: encoded}}})
+	out, _ := c.metadata.Apply(meta.Entry{CatalogBytesMax: c.catalogBytesMax, Requests: []meta.Request{{Command: encoded}}})
 	return out[0]
 }
 
@@ -291,7 +293,7 @@ func (c *cluster) Export(ctx context.Context) (json.RawMessage, error) {
 	for _, q := range catalog.Queues {
 		items = append(items, string(q.Definition))
 	}
-	rules := map[bool]string{false: "5", true: "6"}[c.isSixth]
+	rules := fmt.Sprint(uint64(max(c.active, version.Fifth)))
 	return json.RawMessage(`{"policy_rules":{"cluster_version":` + rules + `},` + c.routing + `"vhosts":[{"name":"/"}],"queues":[` + strings.Join(items, ",") + `]}`), err
 }
 

@@ -103,15 +103,12 @@ It exits with 3 if anything was left out.`,
 	for _, cmd := range []*cobra.Command{export, load} {
 		cmd.Flags().StringVar(&vhost, "only-vhost", "", "only this `VHOST`'s queues, exchanges, bindings and policies")
 	}
-	call := func(o *operator, method string, body, doc any) error {
-		ctx, cancel := context.WithTimeout(o.ctx, definitionsPatience)
-		defer cancel()
-		return o.call(ctx, method, apiPath("definitions", vhost), body, doc)
-	}
 	return parent("definitions", "Export or import vhosts, users, queues and the rest, in RabbitMQ's format",
 		operate(export, func(o *operator, _ []string) error {
+			ctx, cancel := context.WithTimeout(o.ctx, definitionsPatience)
+			defer cancel()
 			var doc json.RawMessage
-			if err := call(o, http.MethodGet, nil, &doc); err != nil {
+			if err := o.get(ctx, apiPath("definitions", vhost), &doc); err != nil {
 				return err
 			}
 			var sections map[string]json.RawMessage
@@ -126,8 +123,10 @@ It exits with 3 if anything was left out.`,
 			if err != nil {
 				return err
 			}
-			var doc rabbit.Imported
-			if err := call(o, http.MethodPost, file, &doc); err != nil {
+			ctx, cancel := context.WithTimeout(o.ctx, definitionsPatience)
+			defer cancel()
+			doc, err := o.importFile(ctx, vhost, file)
+			if err != nil {
 				return err
 			}
 			err = o.show(doc, func() { o.printImported(doc) })

@@ -129,17 +129,8 @@ func post[Answer any](ctx context.Context, c *backupClient, limit time.Duration,
 	defer c.buffers.Put(received)
 	question, _ := request.(backup.Question)
 	err := c.insist(ctx, question.Node, limit, func(ctx context.Context, n *backupNode) error {
-		resp, err := n.send(ctx, http.MethodPost, path, encoded(body.Bytes()), backup.ContentType)
-		if err != nil {
+		if err := n.postCBOR(ctx, path, body.Bytes(), received, &answer); err != nil {
 			return err
-		}
-		defer resp.Body.Close()
-		received.Reset()
-		if _, err := received.ReadFrom(resp.Body); err != nil {
-			return n.unreachable(err)
-		}
-		if backup.Decode(received.Bytes(), &answer) != nil {
-			return fmt.Errorf("%s does not answer as this release of Drover does", n.host)
 		}
 		if read, _ := any(answer).(admin.BackupRead); read.IsLocal {
 			c.homes.Store(question.Node, n)
@@ -147,6 +138,23 @@ func post[Answer any](ctx context.Context, c *backupClient, limit time.Duration,
 		return nil
 	})
 	return answer, err
+}
+
+// postCBOR decodes the answer into doc, after it has read it into a buffer.
+func (c *client) postCBOR(ctx context.Context, path string, body []byte, received *bytes.Buffer, doc any) error {
+	resp, err := c.send(ctx, http.MethodPost, path, encoded(body), backup.ContentType)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	received.Reset()
+	if _, err := received.ReadFrom(resp.Body); err != nil {
+		return c.unreachable(err)
+	}
+	if backup.Decode(received.Bytes(), doc) != nil {
+		return fmt.Errorf("%s does not answer as this release of Drover does", c.host)
+	}
+	return nil
 }
 
 // pace waits until so many bytes are within the limit.
@@ -211,8 +219,9 @@ func (c *backupClient) Export(ctx context.Context) (doc json.RawMessage, _ error
 
 func (c *backupClient) Import(ctx context.Context, file json.RawMessage) ([]string, error) {
 	var doc rabbit.Imported
-	err := c.insist(ctx, 0, definitionsPatience, func(ctx context.Context, n *backupNode) error {
-		return n.call(ctx, http.MethodPost, apiPath("definitions"), file, &doc)
+	err := c.insist(ctx, 0, definitionsPatience, func(ctx context.Context, n *backupNode) (err error) {
+		doc, err = n.importFile(ctx, "", file)
+		return err
 	})
 	return doc.Skipped, err
 }

@@ -218,20 +218,26 @@ func (c *client) refusal(resp *http.Response, body []byte) error {
 	if reason, err := strconv.Unquote(resp.Header.Get(web.ReasonHeader)); err == nil {
 		e.Reason = reason
 	}
+	e.Status = resp.StatusCode
+	return c.judge(&e)
+}
+
+// judge adds what a command makes of a node's refusal.
+func (c *client) judge(e *web.Error) error {
 	switch {
-	case resp.StatusCode == http.StatusUnauthorized:
-		return fmt.Errorf("%s: %w. Check the login in %s", c.host, &e, c.form)
-	case resp.StatusCode == http.StatusConflict:
-		return exitf(exitRefused, "refused: %w", &e)
+	case e.Status == http.StatusUnauthorized:
+		return fmt.Errorf("%s: %w. Check the login in %s", c.host, e, c.form)
+	case e.Status == http.StatusConflict:
+		return exitf(exitRefused, "refused: %w", e)
 	case e.Code == web.CodeNotInitialised:
-		return &transient{fmt.Errorf("%s: %w", c.host, &e), true}
+		return &transient{fmt.Errorf("%s: %w", c.host, e), true}
 	case e.Code == web.CodeTryAgain:
-		return &transient{&e, false}
+		return &transient{e, false}
 	case e.Code == web.CodeUnavailable:
 		return &transient{fmt.Errorf("%s: %w. Try again, or ask another node; if that fails too, "+
-			"bring back a majority of the metadata voters, and follow what `drover status` says", c.host, &e), false}
+			"bring back a majority of the metadata voters, and follow what `drover status` says", c.host, e), false}
 	}
-	return &e
+	return e
 }
 
 // refusedWith reports whether err is a node's refusal with that code.

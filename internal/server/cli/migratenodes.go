@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 	"github.com/drover-mq/drover/internal/server/migrate"
 )
 
@@ -33,28 +35,37 @@ func newClients(urls, caFile string) (clients []*client, _ error) {
 func brokerOf(role string, urls []url.URL, nodes ...*client) migrate.Broker {
 	c := nodes[0]
 	var failures atomic.Uint64
+	atAnyNode := func(ctx context.Context, ask func(*client) error) (err error) {
+		for range nodes {
+			n := failures.Load()
+			if err = ask(nodes[n%uint64(len(nodes))]); err == nil {
+				return nil
+			}
+			_, isOut := errors.AsType[*transient](err)
+			if isOut {
+				failures.CompareAndSwap(n, n+1)
+			}
+			if !isOut || ctx.Err() != nil {
+				break
+			}
+		}
+		return fmt.Errorf("the %s's API: %w", role, err)
+	}
 	return migrate.Broker{
-		API: func(ctx context.Context, method, path string, body, doc any) (err error) {
-			ask := func(node *client) error {
+		API: func(ctx context.Context, method, path string, body, doc any) error {
+			return atAnyNode(ctx, func(node *client) error {
 				if len(nodes) > 1 && method == http.MethodGet { // A write that is given up could still apply later.
 					return node.readUnlessSilent(ctx, path, doc, nodes)
 				}
 				return node.call(ctx, method, path, body, doc)
-			}
-			for range nodes {
-				n := failures.Load()
-				if err = ask(nodes[n%uint64(len(nodes))]); err == nil {
-					return nil
-				}
-				_, isOut := errors.AsType[*transient](err)
-				if isOut {
-					failures.CompareAndSwap(n, n+1)
-				}
-				if !isOut || ctx.Err() != nil {
-					break
-				}
-			}
-			return fmt.Errorf("the %s's API: %w", role, err)
+			})
+		},
+		Import: func(ctx context.Context, file json.RawMessage) (doc rabbit.Imported, _ error) {
+			err := atAnyNode(ctx, func(node *client) (err error) {
+				doc, err = node.importFile(ctx, "", file)
+				return err
+			})
+			return doc, err
 		},
 		APIUser: c.login.Username(), APIHost: (&url.URL{Host: c.host}).Hostname(),
 		URLs: urls, TLS: c.http.Transport.(*http.Transport).TLSClientConfig.Clone(),

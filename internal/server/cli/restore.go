@@ -80,7 +80,7 @@ If it is interrupted, repeat it: it goes on where it stopped, and restores no me
 func failureOf(report *backup.RestoreReport, options backup.RestoreOptions) error {
 	switch {
 	case len(report.Gaps) > 0:
-		return fmt.Errorf("the restore is not complete: messages of %s are missing", count(len(report.Gaps), "queue", "queues"))
+		return fmt.Errorf("the restore is not complete: messages of %s are missing", countGaps(report.Gaps))
 	case len(report.Skipped) > 0:
 		return exitf(exitRefused, "%s could not be restored; the rest was", count(len(report.Skipped), "definition", "definitions"))
 	case len(report.Definitions.LeftOut) > 0:
@@ -91,6 +91,13 @@ func failureOf(report *backup.RestoreReport, options backup.RestoreOptions) erro
 	default:
 		return nil
 	}
+}
+
+func countGaps(gaps []backup.Gap) string {
+	if slices.ContainsFunc(gaps, func(g backup.Gap) bool { return g.Queue == "" }) {
+		return count(len(gaps), "vhost or queue", "vhosts or queues")
+	}
+	return count(len(gaps), "queue", "queues")
 }
 
 func releaseRestoreCommand() *cobra.Command {
@@ -141,7 +148,7 @@ func (o *operator) printRestore(r *backup.RestoreReport, dryRun bool) {
 	}
 	o.printf("%s %s to %s, from backup %s.\n", verb, count(int(r.Messages), "message", "messages"), count(r.Queues, "queue", "queues"), r.ID)
 	if r.Retained > 0 {
-		o.printf("The backup also has %s of MQTT. A topic keeps its present one, unless definitions are overwritten.\n", count(r.Retained, "retained message", "retained messages"))
+		o.printf("The backup also has %s of MQTT. A topic keeps its present one, unless definitions are overwritten, and a repeat restores none twice.\n", count(r.Retained, "retained message", "retained messages"))
 	}
 	if r.Earlier > 0 {
 		o.printf("An earlier run had restored %s. --again would repeat them.\n", count(int(r.Earlier), "message", "messages"))

@@ -3,6 +3,7 @@ package migrate
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/verbatim"
+	"github.com/drover-mq/drover/internal/server/admin/rabbit"
 )
 
 const (
@@ -38,7 +40,9 @@ var (
 type Broker struct {
 	// API calls the management API as an administrator, whose name is APIUser.
 	// It sends body as JSON and decodes the answer into doc. Either may be nil.
-	API     func(ctx context.Context, method, path string, body, doc any) error
+	API func(ctx context.Context, method, path string, body, doc any) error
+	// Import adds a file of definitions of any size, if the broker is Drover.
+	Import  func(ctx context.Context, file json.RawMessage) (rabbit.Imported, error)
 	APIUser string
 	APIHost string
 	// URLs are the AMQP addresses of some nodes. Those of the source have a login. Those of the

@@ -203,8 +203,14 @@ func (j *Job) copyDefinitions(ctx context.Context) error {
 	if !j.toProduct.isDrover {
 		return list(ctx, j.To, http.MethodPost, "/api/definitions", j.definitions, nil)
 	}
-	var answer rabbit.Imported
-	if err := list(ctx, j.To, http.MethodPost, "/api/definitions", j.definitions, &answer); err != nil {
+	file, err := json.Marshal(j.definitions)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, listPatience)
+	defer cancel()
+	answer, err := j.To.Import(ctx, file)
+	if err != nil {
 		return err
 	}
 	j.update(func() { j.refused, j.importNotes = answer.Skipped, answer.Notes })

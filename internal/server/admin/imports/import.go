@@ -135,33 +135,65 @@ func (in *importer) hold(claims []meta.Claim) error {
 	if err := in.send(meta.Definitions{VHosts: in.VHosts}); err != nil || len(claims) == 0 {
 		return err
 	}
-	for _, claim := range claims {
-		in.vhosts = append(in.vhosts, claim.VHost)
+	// Each import takes its vhosts in order, so no two wait for each other.
+	parts := slices.Collect(slices.Chunk(claims, vhostsPerCommand))
+	for _, part := range parts {
+		ticket, err := in.claim(part)
+		if err != nil {
+			return err
+		}
+		in.ticket = ticket
+		for _, claim := range part {
+			in.vhosts = append(in.vhosts, claim.VHost)
+		}
 	}
+	// The last ticket is good for every hold that is older. So none of the earlier ones may have passed to another file meanwhile.
+	for _, part := range parts[:len(parts)-1] {
+		if _, err := in.claim(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// vhostsPerCommand bounds the work and the bytes of a command that takes, commits or releases holds.
+const vhostsPerCommand = 1000
+
+// claim waits for its turn at some vhosts, and returns its ticket.
+func (in *importer) claim(claims []meta.Claim) (uint64, error) {
 	for {
 		result, err := in.cluster.Do(meta.BeginImport{Claims: claims, By: in.cluster.By})
 		if meta.KindOf(err) == meta.Precondition {
-			return refusal{err}
+			return 0, in.withdraw(err)
 		}
-		if in.ticket, in.meetsAbandoned = result.Ticket, result.MeetsAbandoned; err != nil || in.ticket != 0 {
-			return err
+		in.meetsAbandoned = in.meetsAbandoned || result.MeetsAbandoned
+		if err != nil || result.Ticket != 0 {
+			return result.Ticket, err
 		}
 		if err := in.cluster.Pause(); err != nil {
-			return err
+			return 0, err
 		}
 	}
 }
 
-// stage sends the policies. If there is no room for them, it gives up the holds that are not yet needed.
+// withdraw follows a refusal. It gives up the holds that are not yet needed.
+func (in *importer) withdraw(reason error) error {
+	for vhosts := range slices.Chunk(in.vhosts, vhostsPerCommand) {
+		_, failed := in.cluster.Do(meta.ReleaseHold{VHosts: vhosts, Ticket: in.ticket})
+		if failed != nil && meta.KindOf(failed) != meta.Incomplete {
+			return reason
+		}
+	}
+	return refusal{reason}
+}
+
+// stage sends the policies, or withdraws if there is no room for them.
 func (in *importer) stage(policies []meta.Policy) error {
 	err := in.send(meta.Definitions{Policies: policies})
 	if meta.KindOf(err) != meta.Precondition {
 		return err
 	}
-	if _, failed := in.cluster.Do(meta.ReleaseHold{VHosts: in.vhosts, Ticket: in.ticket}); failed != nil && meta.KindOf(failed) != meta.Incomplete {
-		return err
-	}
-	return refusal{err}
+	return in.withdraw(err)
 }
 
 // adopt takes over the exchanges that the first release left partly bound, if this may be the file that it was importing.
@@ -180,14 +212,23 @@ func (in *importer) adopt(d, existing *meta.Definitions) error {
 }
 
 func (in *importer) commit(leftOut []meta.Policy, defaults map[string]policy.Defaults) error {
-	if in.ticket == 0 {
-		return nil
-	}
-	commit := meta.CommitImport{VHosts: in.vhosts, Ticket: in.ticket, Defaults: defaults, By: in.cluster.By}
+	without := map[string][]meta.PolicyName{}
 	for _, p := range leftOut {
-		commit.Without = append(commit.Without, meta.PolicyName{VHost: p.VHost, Name: p.Name, Operator: p.Operator})
+		without[p.VHost] = append(without[p.VHost], meta.PolicyName{VHost: p.VHost, Name: p.Name, Operator: p.Operator})
 	}
-	return in.do(commit)
+	for vhosts := range slices.Chunk(in.vhosts, vhostsPerCommand) {
+		commit := meta.CommitImport{VHosts: vhosts, Ticket: in.ticket, Defaults: map[string]policy.Defaults{}, By: in.cluster.By}
+		for _, vhost := range vhosts {
+			commit.Without = append(commit.Without, without[vhost]...)
+			if own, has := defaults[vhost]; has {
+				commit.Defaults[vhost] = own
+			}
+		}
+		if err := in.do(commit); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // partsPerCall is how many commands that may overlap go to the cluster together.

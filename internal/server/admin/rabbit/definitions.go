@@ -2,6 +2,7 @@ package rabbit
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -99,29 +100,44 @@ func (a *API) importFile(r *http.Request) (any, error) {
 	sections, err := web.ReadMembers(r, cmp.Or(a.ImportBytesMax, DefinitionsBytesMax))
 	if err != nil {
 		if refusal, ok := errors.AsType[*web.Error](err); ok && refusal.Status == http.StatusRequestEntityTooLarge {
-			refusal.Reason += fmt.Sprintf(". Import it through a node whose --memory-limit is at least %d times its size", ImportShare)
+			refusal.Reason += fmt.Sprintf(". Import it with `drover definitions import`, which sends it in parts, or through a node whose --memory-limit is at least %d times its size", ImportShare)
 		}
 		return nil, err
 	}
-	in := importer{sections: sections, vhost: vhost, version: a.clusterVersion(), Imported: Imported{Read: map[string]int{}, Skipped: []string{}}}
+	return Import(r.Context(), sections, vhost, Target{
+		Version: a.clusterVersion(), By: by(r),
+		Catalog:   func() (*meta.Definitions, error) { return a.Metadata.Definitions(r.Context(), true) },
+		Do:        func(cmd meta.Command) (meta.Result, error) { return a.Metadata.Do(r.Context(), cmd) },
+		Redeclare: func(q *meta.Queue) error { return a.Redeclare(r.Context(), q) },
+	})
+}
+
+// Target is the cluster of an import. The first four are as in imports.Cluster.
+type Target struct {
+	Version   version.Number
+	By        string
+	Catalog   func() (*meta.Definitions, error)
+	Do        func(meta.Command) (meta.Result, error)
+	Redeclare func(*meta.Queue) error
+}
+
+// Import adds the sections of a file to a cluster, or to one vhost that exists. It takes much memory for a large file,
+// and sends only small commands. So a node runs it for a small file, and the `drover` command for a large one.
+func Import(ctx context.Context, sections map[string]json.RawMessage, vhost string, to Target) (Imported, error) {
+	in := importer{sections: sections, vhost: vhost, version: to.Version, Imported: Imported{Read: map[string]int{}, Skipped: []string{}}}
 	defs := in.definitions()
 	if len(in.Read) == 0 {
-		return nil, badRequest("this is not a definitions file. Make one with `rabbitmqctl export_definitions FILE`")
+		return Imported{}, badRequest("this is not a definitions file. Make one with `rabbitmqctl export_definitions FILE`")
 	}
-	if err := a.redeclareAutoDelete(r.Context(), &in, defs.Queues); err != nil {
-		return nil, err
+	if err := in.redeclareAutoDelete(to, defs.Queues); err != nil {
+		return Imported{}, err
 	}
-	err = in.run(defs, imports.Cluster{
-		Version: in.version, By: by(r),
-		Catalog: func() (*meta.Definitions, error) { return a.Metadata.Definitions(r.Context(), true) },
-		Do:      func(cmd meta.Command) (meta.Result, error) { return a.Metadata.Do(r.Context(), cmd) },
-		Pause: func() error {
-			time.Sleep(turnPoll)
-			return r.Context().Err()
-		},
-	})
-	if err != nil {
-		return nil, err
+	pause := func() error {
+		time.Sleep(turnPoll)
+		return ctx.Err()
+	}
+	if err := in.run(defs, imports.Cluster{Version: to.Version, By: to.By, Catalog: to.Catalog, Do: to.Do, Pause: pause}); err != nil {
+		return Imported{}, err
 	}
 	return in.Imported, nil
 }

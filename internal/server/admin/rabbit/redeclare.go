@@ -10,17 +10,17 @@ import (
 
 // redeclareAutoDelete precedes an import, which counts as a declare of the file's auto-delete queues. The metadata cannot answer for one that is about to end
 // because its consumer's node has failed, so each that may be must hear that it is in use. If it has ended already, it is made anew.
-func (a *API) redeclareAutoDelete(ctx context.Context, in *importer, file []*meta.Queue) error {
+func (in *importer) redeclareAutoDelete(to Target, file []*meta.Queue) error {
 	named := map[meta.Name]bool{}
 	for _, q := range file {
 		if q.AutoDelete {
 			named[meta.Name{VHost: q.VHost, Name: q.Name}] = true
 		}
 	}
-	if len(named) == 0 || a.Broker.Broker == nil {
+	if len(named) == 0 {
 		return nil
 	}
-	existing, err := a.Metadata.Definitions(ctx, true)
+	existing, err := to.Catalog()
 	if err != nil {
 		return err
 	}
@@ -28,7 +28,7 @@ func (a *API) redeclareAutoDelete(ctx context.Context, in *importer, file []*met
 		if !named[meta.Name{VHost: q.VHost, Name: q.Name}] || q.Exclusive() || !q.AutoDelete {
 			continue
 		}
-		if err := a.redeclare(ctx, q); err != nil {
+		if err := to.Redeclare(q); err != nil {
 			in.skip("queue '%s' in vhost '%s' exists, but it and the file's further auto-delete queues may yet end for an earlier consumer: %v", q.Name, q.VHost, err)
 			break
 		}
@@ -36,7 +36,11 @@ func (a *API) redeclareAutoDelete(ctx context.Context, in *importer, file []*met
 	return nil
 }
 
-func (a *API) redeclare(ctx context.Context, q *meta.Queue) error {
+// Redeclare tells an auto-delete queue that it is in use.
+func (a *API) Redeclare(ctx context.Context, q *meta.Queue) error {
+	if a.Broker.Broker == nil {
+		return nil
+	}
 	ch, err := a.Broker.Open(ctx, web.Caller{}, q.VHost)
 	if err != nil {
 		return err

@@ -164,6 +164,7 @@ func (e *Error) Error() string { return e.Reason }
 const (
 	CodeNotInitialised = "not_initialised"
 	CodeUnavailable    = "unavailable"
+	CodeNotFound       = "not_found"
 	// CodeWaiting says that the metadata cannot have a leader until some node returns.
 	CodeWaiting = "waiting"
 	// CodeTryAgain says that a queue was in no state to answer, and soon may be.
@@ -176,7 +177,7 @@ var codes = map[int]string{
 	http.StatusBadRequest:            "bad_request",
 	http.StatusUnauthorized:          "not_authorized",
 	http.StatusForbidden:             "forbidden",
-	http.StatusNotFound:              "not_found",
+	http.StatusNotFound:              CodeNotFound,
 	http.StatusMethodNotAllowed:      "method_not_allowed",
 	http.StatusConflict:              "refused",
 	http.StatusPreconditionFailed:    "precondition_failed",
@@ -246,8 +247,13 @@ func Read(r *http.Request, bytesMax int64, doc any) error {
 
 // ReadMembers is Read for a large object, whose values it leaves encoded. That saves two passes over the text, and a copy.
 func ReadMembers(r *http.Request, bytesMax int64) (map[string]json.RawMessage, error) {
-	var members map[string]json.RawMessage
-	body, err := readJSON(r, bytesMax)
+	return membersOf(readJSON(r, bytesMax))
+}
+
+// Members is ReadMembers for a body that has been read.
+func Members(body []byte) (map[string]json.RawMessage, error) { return membersOf(checkJSON(body)) }
+
+func membersOf(body []byte, err error) (members map[string]json.RawMessage, _ error) {
 	switch {
 	case err != nil || len(body) == 0:
 	case body[0] != '{':
@@ -275,9 +281,14 @@ func ReadStrict(r *http.Request, doc any) error {
 
 func readJSON(r *http.Request, bytesMax int64) ([]byte, error) {
 	body, err := io.ReadAll(http.MaxBytesReader(nil, r.Body, bytesMax))
-	if err == nil {
-		body, err = text.Decode("the body", body)
+	if err != nil {
+		return nil, err
 	}
+	return checkJSON(body)
+}
+
+func checkJSON(body []byte) ([]byte, error) {
+	body, err := text.Decode("the body", body)
 	if body = bytes.TrimSpace(body); err != nil || len(body) == 0 {
 		return nil, err
 	}

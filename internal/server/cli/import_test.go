@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/drover-mq/drover/internal/server/admin/admintest"
+)
+
+func TestAFileThatANodeCannotReadAtOnceIsImportedInParts(t *testing.T) {
+	const users, memoryBytes = 12_000, 64 << 20
+	c := admintest.New(t, 3, 1, 0)
+	c.SetMemory(memoryBytes)
+	node := httptest.NewServer(c.Handler)
+	defer node.Close()
+	sections := map[string][]map[string]any{"queues": {{"vhost": "/", "name": "orders", "durable": true}, {"vhost": "missing", "name": "lost", "durable": true}}}
+	for i := range users {
+		name := fmt.Sprintf("%0100d", i)
+		sections["users"] = append(sections["users"], map[string]any{"name": name, "password_hash": "", "tags": []string{}})
+		sections["permissions"] = append(sections["permissions"], map[string]any{"user": name, "vhost": "/", "configure": "", "write": ".*", "read": ".*"})
+	}
+	text, _ := json.Marshal(sections)
+	if answer := c.Call(admintest.Administrator, http.MethodPost, "/api/definitions", string(text)); answer.Code != http.StatusRequestEntityTooLarge {
+		t.Fatalf("the node answers the whole file with %d", answer.Code)
+	}
+
+	shell := newShell(t, strings.Replace(node.URL, "//", "//"+admintest.Administrator+":"+admintest.Password+"@", 1))
+	path := file(t, string(text))
+	shell.run("definitions import --only-vhost missing "+path).expect(exitError, "missing")
+	shell.run("definitions import "+path).expect(exitRefused, "users 12,000", "queue 'lost'", "1 item could not be taken over")
+	shell.run("definitions export").expect(0, fmt.Sprintf(`"user": "%0100d"`, users-1), `"name": "orders"`)
+}

@@ -54,7 +54,7 @@ func brokerOf(role string, urls []url.URL, nodes ...*client) migrate.Broker {
 	return migrate.Broker{
 		API: func(ctx context.Context, method, path string, body, doc any) error {
 			return atAnyNode(ctx, func(node *client) error {
-				if len(nodes) > 1 && method == http.MethodGet { // A write that is given up could still apply later.
+				if method == http.MethodGet { // A write that is given up could still apply later.
 					return node.readUnlessSilent(ctx, path, doc, nodes)
 				}
 				return node.call(ctx, method, path, body, doc)
@@ -75,13 +75,13 @@ func brokerOf(role string, urls []url.URL, nodes ...*client) migrate.Broker {
 // probePatience is how long a node may take over a request that costs it nothing.
 const probePatience = 2 * time.Second
 
-func (c *client) answers(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, probePatience)
+func (c *client) probe(ctx context.Context, within time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	return c.call(ctx, http.MethodGet, "/api/whoami", nil, nil) == nil
+	return c.call(ctx, http.MethodGet, "/api/whoami", nil, nil)
 }
 
-// readUnlessSilent gives up on a node that answers nothing while another does. A large list takes minutes, so its own time cannot tell.
+// readUnlessSilent gives up on a node that answers nothing while another does, or for long. A large list takes minutes, so its own time cannot tell.
 func (c *client) readUnlessSilent(ctx context.Context, path string, doc any, nodes []*client) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -91,7 +91,8 @@ func (c *client) readUnlessSilent(ctx context.Context, path string, doc any, nod
 			select {
 			case <-ctx.Done():
 			case <-time.After(probePatience / 2):
-				if !c.answers(ctx) && slices.ContainsFunc(nodes, func(other *client) bool { return other != c && other.answers(ctx) }) {
+				isOtherUp := func(other *client) bool { return other != c && other.probe(ctx, probePatience) == nil }
+				if c.probe(ctx, probePatience) != nil && (slices.ContainsFunc(nodes, isOtherUp) || errors.Is(c.probe(ctx, callPatience), context.DeadlineExceeded)) {
 					cancel(silence)
 				}
 			}

@@ -80,7 +80,7 @@ func (j *Job) lock(ctx context.Context) (*link, error) {
 	declare := func() error {
 		ch, err := l.channel(j.lockVHost())
 		if err == nil {
-			_, err = ch.QueueDeclare(q.Name, false, false, true, false, nil)
+			err = ch.DeclareExclusive(q.Name)
 		}
 		return err
 	}

@@ -2,7 +2,6 @@ package migrate
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -92,7 +91,7 @@ func (j *Job) repeat(ctx context.Context, queues []*queue, do chore, again func(
 				q.turn.Lock()
 				err := do(ctx, w, q)
 				q.turn.Unlock()
-				if errors.Is(err, errUnreachable) {
+				if endsAllQueues(ctx, err) {
 					stop(err)
 				} else if err != nil {
 					j.update(func() { q.fail(err) })
@@ -102,7 +101,7 @@ func (j *Job) repeat(ctx context.Context, queues []*queue, do chore, again func(
 		})
 	}
 	working.Wait()
-	if err := context.Cause(ctx); errors.Is(err, errUnreachable) {
+	if err := context.Cause(ctx); endsAllQueues(ctx, err) {
 		return err
 	}
 	return nil

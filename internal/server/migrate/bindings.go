@@ -46,11 +46,11 @@ func (j *Job) bindExactly(ctx context.Context) error {
 				return err
 			}
 			defer ch.Close()
-			bind := ch.QueueBind
+			bind := ch.BindQueue
 			if b.DestinationType == "exchange" {
-				bind = ch.ExchangeBind
+				bind = ch.BindExchange
 			}
-			return bind(b.Destination, b.RoutingKey, b.Source, false, clientValue(b.Arguments).(amqp091.Table))
+			return bind(b.Destination, b.RoutingKey, b.Source, clientValue(b.Arguments).(amqp091.Table))
 		})
 		if err != nil {
 			return fmt.Errorf("binding '%s' to '%s' in the target's vhost '%s': %w", b.Destination, b.Source, b.VHost, err)

@@ -27,7 +27,7 @@ func (j *Job) canConsumeNothing(q *queue) bool {
 }
 
 // consumeNothing runs a brief consumer, and reports whether that worked.
-func consumeNothing(ch *amqp091.Channel, before amqp091.Queue, consume func() error) bool {
+func consumeNothing(ch *verbatim.Channel, before amqp091.Queue, consume func() error) bool {
 	if consume() != nil {
 		return false
 	}
@@ -39,14 +39,11 @@ func consumeNothing(ch *amqp091.Channel, before amqp091.Queue, consume func() er
 	return true
 }
 
-func consumeWithoutCredit(ch *amqp091.Channel, q *queue) error {
-	if err := ch.Qos(1, 0, false); err != nil {
-		return err
-	}
+func consumeWithoutCredit(ch *verbatim.Channel, q *queue) error {
 	noCredit := amqp091.Table{"x-credit": amqp091.Table{"credit": int64(0), "drain": false}}
-	deliveries, err := ch.Consume(q.Name, ownName, false, false, false, false, noCredit)
+	deliveries, err := ch.Consume(q.Name, ownName, 1, noCredit)
 	if err == nil {
-		err = ch.Cancel(ownName, false)
+		err = ch.Cancel(ownName)
 	}
 	if err != nil {
 		return err

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/rabbitmq/amqp091-go"
+	"github.com/drover-mq/drover/internal/amqp/verbatim"
 )
 
 // The mover uses a queue at least so many times within its expiry, and at least so often, which allows for a slow broker.
@@ -140,7 +140,7 @@ func (k keeper) run(ctx context.Context, queues []*queue, atOnce int) {
 	var connecting sync.Mutex
 	use := func(q *queue) bool {
 		connecting.Lock()
-		ch, err := (*amqp091.Channel)(nil), ctx.Err()
+		ch, err := (*verbatim.Channel)(nil), ctx.Err()
 		if err == nil {
 			ch, err = l.channel(q.VHost)
 		}

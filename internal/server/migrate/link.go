@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"net/url"
 	"slices"
 	"strings"
@@ -27,14 +26,9 @@ const (
 	dialPatience = 10 * time.Second
 	// releasePatience lets the source clear up after a channel or a connection that has just closed.
 	releasePatience = 5 * time.Second
-	// answerPatience outlasts a broker's own timeouts, which end with an error that says more.
-	answerPatience = 90 * time.Second
 )
 
-var (
-	errUnreachable = errors.New("no node takes a connection")
-	errUnanswered  = errors.New("the broker has not answered a question about the queue")
-)
+var errUnreachable = errors.New("no node takes a connection")
 
 // Broker is one end of a migration.
 type Broker struct {
@@ -52,6 +46,8 @@ type Broker struct {
 
 	// ownLogin, if set, is one that the mover has just made, and that a node may not know yet.
 	ownLogin *url.Userinfo
+	// interrupt is closed once the command has been told to stop.
+	interrupt <-chan struct{}
 }
 
 // link is one goroutine's connection to a broker. It moves on to the next node whenever it breaks.
@@ -59,18 +55,17 @@ type link struct {
 	broker *Broker
 	next   int
 	vhost  string
-	conn   *amqp091.Connection
-	socket net.Conn
+	conn   *verbatim.Conn
 
 	// kept is a channel that serves one queue after another, and keptTag is the tag of its last delivery.
-	kept    *amqp091.Channel
+	kept    *verbatim.Channel
 	keptTag uint64
 	// closableAt is when the broker has surely applied the acknowledgements that were sent on it.
 	closableAt time.Time
 }
 
 // keptChannel returns the link's lasting channel in a vhost.
-func (l *link) keptChannel(vhost string) (_ *amqp091.Channel, err error) {
+func (l *link) keptChannel(vhost string) (_ *verbatim.Channel, err error) {
 	if l.kept == nil || l.kept.IsClosed() || l.vhost != vhost {
 		l.kept, err = l.channel(vhost)
 	}
@@ -88,7 +83,7 @@ func (l *link) closeKept() {
 
 // channel opens a channel in a vhost, and first connects if need be. It takes the place of
 // the lasting one, since each counts against the limits of the vhost and the login.
-func (l *link) channel(vhost string) (*amqp091.Channel, error) {
+func (l *link) channel(vhost string) (*verbatim.Channel, error) {
 	l.closeKept()
 	if l.conn == nil || l.conn.IsClosed() || l.vhost != vhost {
 		l.close()
@@ -110,9 +105,9 @@ func (l *link) connect(vhost string) error {
 		}
 		config := amqp091.Config{Vhost: vhost, TLSClientConfig: l.broker.TLS, Properties: amqp091.NewConnectionProperties()}
 		config.Properties.SetClientConnectionName(ownName)
-		conn, socket, err := verbatim.Dial(u.String(), config, dialPatience)
+		conn, err := verbatim.Connect(l.broker.interrupt, u.String(), config, dialPatience)
 		if err == nil {
-			l.conn, l.socket, l.vhost = conn, socket, vhost
+			l.conn, l.vhost = conn, vhost
 			return nil
 		}
 		if refused(err) && l.broker.ownLogin == nil {
@@ -130,7 +125,7 @@ func (l *link) connect(vhost string) error {
 func (l *link) close() {
 	if l.conn != nil {
 		time.Sleep(time.Until(l.closableAt))
-		_ = l.conn.CloseDeadline(time.Now().Add(dialPatience)) // Whatever counts has been confirmed.
+		l.conn.Close()
 		l.conn, l.kept, l.keptTag = nil, nil, 0
 	}
 }
@@ -138,34 +133,18 @@ func (l *link) close() {
 // inspect counts a queue's consumers, and its messages that none of them holds.
 func (l *link) inspect(ctx context.Context, q *queue) (state amqp091.Queue, _ error) {
 	err := retry(ctx, func() error {
-		var err error
-		if state, err = l.lookInTime(q); errors.Is(err, errUnanswered) { // This does not wait for retry, which an interrupt ends.
-			state, err = l.lookInTime(q)
+		ch, err := l.keptChannel(q.VHost)
+		if err == nil {
+			state, err = look(ch, q.Name)
 		}
 		return err
 	})
 	return state, err
 }
 
-// lookInTime ends the connection if the broker does not answer, since the library would wait for ever.
-func (l *link) lookInTime(q *queue) (amqp091.Queue, error) {
-	ch, err := l.keptChannel(q.VHost)
-	if err != nil {
-		return amqp091.Queue{}, err
-	}
-	socket := l.socket
-	timer := time.AfterFunc(answerPatience, func() { _ = socket.Close() })
-	state, err := look(ch, q.Name)
-	if !timer.Stop() {
-		l.close()
-		return amqp091.Queue{}, errUnanswered
-	}
-	return state, err
-}
-
 // look asks a source of v0.4.0 to spare a non-durable queue whose node is stopped, which any other declare deletes. Other brokers ignore the argument.
-func look(ch *amqp091.Channel, name string) (amqp091.Queue, error) {
-	return ch.QueueDeclarePassive(name, false, false, false, false, amqp091.Table{amqp.SpareField: true})
+func look(ch *verbatim.Channel, name string) (amqp091.Queue, error) {
+	return ch.Look(name, amqp091.Table{amqp.SpareField: true})
 }
 
 // isAway reports whether a queue exists, but cannot be used until its node is back. Only the text tells that from a missing queue.
@@ -189,11 +168,45 @@ func isFinal(err error) bool {
 }
 
 // retry calls try until it succeeds or is refused, patience runs out, or ctx ends.
+// A lost answer is asked for again even then, since it would otherwise fail a sound queue at the end of a run.
 func retry(ctx context.Context, try func() error) error {
 	for began := time.Now(); ; {
 		err := try()
-		if err == nil || refused(err) || isFinal(err) || time.Since(began) > patience || !sleep(ctx, retryEvery) {
+		if errors.Is(err, verbatim.ErrUnanswered) {
+			err = try()
+		}
+		if err == nil || refused(err) || isFinal(err) || time.Since(began) > patienceIn(ctx) || !sleep(ctx, retryEvery) {
 			return err
 		}
 	}
+}
+
+// interruptKey is that of the channel in a context which outlasts the command's own.
+type interruptKey struct{}
+
+// beyondInterrupt returns the context of what must be done even after an interrupt. A broker that fails then is soon given up.
+func beyondInterrupt(ctx context.Context) context.Context {
+	return context.WithValue(context.WithoutCancel(ctx), interruptKey{}, ctx.Done())
+}
+
+func isInterrupted(ctx context.Context) bool {
+	interrupt, _ := ctx.Value(interruptKey{}).(<-chan struct{})
+	select {
+	case <-interrupt:
+		return true
+	default:
+		return false
+	}
+}
+
+func patienceIn(ctx context.Context) time.Duration {
+	if isInterrupted(ctx) {
+		return 2 * verbatim.PartingPatience
+	}
+	return patience
+}
+
+// endsAllQueues reports whether the other queues would only wait for the same error.
+func endsAllQueues(ctx context.Context, err error) bool {
+	return errors.Is(err, errUnreachable) || errors.Is(err, verbatim.ErrUnanswered) && isInterrupted(ctx)
 }

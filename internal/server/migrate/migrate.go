@@ -236,6 +236,7 @@ type Job struct {
 // what would move and what would break. The caller must close the job.
 func Survey(ctx context.Context, c Config) (*Job, error) {
 	j := &Job{Config: c, envelopeKey: rand.Text()}
+	j.From.interrupt, j.To.interrupt = ctx.Done(), ctx.Done()
 	for i := range c.Parallel {
 		j.workers = append(j.workers, &worker{job: j, from: link{broker: &j.From, next: i}, to: link{broker: &j.To, next: i}})
 	}
@@ -271,7 +272,7 @@ func (j *Job) Run(ctx context.Context) error {
 	if err := j.addLogin(ctx); err != nil {
 		return err
 	}
-	cleanup := context.WithoutCancel(ctx)
+	cleanup := beyondInterrupt(ctx)
 	defer j.removeLogin(cleanup)
 	defer j.keepFromExpiring(cleanup)()
 	if err := j.checkDistinct(ctx); err != nil {

@@ -37,7 +37,7 @@ type message struct {
 // It is sent at most quota messages, because it keeps the last window of them unacknowledged until
 // it has cancelled. No delivery can then be on its way, which RabbitMQ 3 would put at the back of the queue.
 type receiver struct {
-	*amqp091.Channel
+	*verbatim.Channel
 	link          *link
 	queue         *queue
 	job           *Job
@@ -78,10 +78,7 @@ func (w *worker) subscribe(q *queue, quota int) (*receiver, error) {
 		in.transit = ackTransit
 	}
 	if in.quota > 0 {
-		err = ch.Qos(int(in.window), 0, false)
-	}
-	if err == nil && in.quota > 0 {
-		in.deliveries, err = ch.Consume(q.Name, ownName, false, false, false, false, w.job.consumerArguments())
+		in.deliveries, err = ch.Consume(q.Name, ownName, int(in.window), w.job.consumerArguments())
 	}
 	if err != nil {
 		w.from.closeKept()
@@ -101,7 +98,7 @@ func (j *Job) consumerArguments() amqp091.Table {
 // ack acknowledges all deliveries up to a number. It can fail only with the channel, which the caller notices.
 func (r *receiver) ack(number uint64) {
 	if number > r.acked {
-		r.acked, _ = number, r.Ack(r.link.keptTag+number, true)
+		r.acked, _ = number, r.AckUpTo(r.link.keptTag+number)
 		r.link.closableAt = time.Now().Add(r.transit)
 	}
 }
@@ -111,7 +108,7 @@ func (r *receiver) cancel() error {
 	if r.deliveries == nil {
 		return nil
 	}
-	if r.Cancel(ownName, false) != nil {
+	if r.Cancel(ownName) != nil {
 		return errSourceLost
 	}
 	for d := range r.deliveries {

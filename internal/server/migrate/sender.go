@@ -23,9 +23,9 @@ type sender struct {
 	link  *link
 	queue *queue
 
-	channel *amqp091.Channel
-	closed  chan *amqp091.Error
-	returns chan amqp091.Return
+	channel *verbatim.Channel
+	closed  <-chan *amqp091.Error
+	returns <-chan amqp091.Return
 	fanout  string // empty for Drover
 	// These two are for watchTarget.
 	lookAt      time.Time
@@ -43,23 +43,22 @@ func (s *sender) open() error {
 	if err != nil {
 		return err
 	}
-	s.closed = ch.NotifyClose(make(chan *amqp091.Error, 1))
-	s.returns = ch.NotifyReturn(make(chan amqp091.Return, s.queue.window))
+	s.closed, s.returns = ch.Watch(s.queue.window)
 	if _, err := look(ch, s.queue.Name); err != nil {
 		return err
 	}
 	if !s.job.toProduct.isDrover {
 		// The name is the same in each run, so that a later one deletes what a killed one has left.
 		s.fanout = fmt.Sprintf("%s.%x", ownName, sha256.Sum224([]byte(s.queue.Name)))
-		if err := ch.ExchangeDeclare(s.fanout, amqp091.ExchangeFanout, true, false, false, false, nil); err != nil {
+		if err := ch.DeclareExchange(s.fanout, amqp091.ExchangeFanout); err != nil {
 			return err
 		}
-		if err := ch.QueueBind(s.queue.Name, "", s.fanout, false, nil); err != nil {
+		if err := ch.BindQueue(s.queue.Name, "", s.fanout, nil); err != nil {
 			return err
 		}
 	}
 	s.channel = ch
-	return ch.Confirm(false)
+	return ch.Confirm()
 }
 
 func (s *sender) close() {
@@ -67,29 +66,26 @@ func (s *sender) close() {
 		return
 	}
 	if s.fanout != "" {
-		_ = s.channel.ExchangeDelete(s.fanout, false, false) // One that stays does no harm.
+		_ = s.channel.DeleteExchange(s.fanout) // One that stays does no harm.
 	}
 	_ = s.channel.Close()
 }
 
 // send publishes a batch, and divides it into what was confirmed and the rest. The error says why there is a rest.
 func (s *sender) send(batch []message) (confirmed, rest []message, err error) {
-	// A broker that is short of room stops reading, and only closing the socket ends a write.
-	socket := s.link.socket
-	defer time.AfterFunc(patience, func() { socket.Close() }).Stop()
-
-	confirms := make([]*amqp091.DeferredConfirmation, len(batch))
-	for i := 0; i < len(batch) && err == nil; i++ {
-		exchange, key, content := s.address(batch[i], i > 0)
-		confirms[i], err = s.channel.PublishWithDeferredConfirm(exchange, key, true, false, content)
-	}
-	for i, m := range batch {
-		if confirms[i] != nil && confirms[i].Wait() {
-			confirmed = append(confirmed, m)
-		} else {
-			rest = append(rest, m)
+	s.channel.Send(patience, func(publish verbatim.Publish) {
+		confirms := make([]*amqp091.DeferredConfirmation, len(batch))
+		for i := 0; i < len(batch) && err == nil; i++ {
+			confirms[i], err = publish(s.address(batch[i], i > 0))
 		}
-	}
+		for i, m := range batch {
+			if confirms[i] != nil && confirms[i].Wait() {
+				confirmed = append(confirmed, m)
+			} else {
+				rest = append(rest, m)
+			}
+		}
+	})
 	var returns verbatim.Returns
 	returns.Take(s.returns)
 	switch {

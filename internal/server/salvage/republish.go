@@ -54,7 +54,7 @@ func Republish(ctx context.Context, file io.Reader, skip int, to Destination) (c
 		if err := lines.Decode(&m); err == io.EOF {
 			break
 		} else if err != nil {
-			err = errors.Join(fmt.Errorf("message %d: %w", line, err), p.settle(ctx))
+			err = errors.Join(fmt.Errorf("message %d: %w", line, err), p.settle())
 			return p.confirmed, err
 		}
 		if line <= skip {
@@ -68,7 +68,7 @@ func Republish(ctx context.Context, file io.Reader, skip int, to Destination) (c
 	if skip >= line {
 		return line - 1, fmt.Errorf("the file has only %d messages", line-1)
 	}
-	err = p.settle(ctx)
+	err = p.settle()
 	return p.confirmed, err
 }
 
@@ -76,10 +76,11 @@ func Republish(ctx context.Context, file io.Reader, skip int, to Destination) (c
 type publisher struct {
 	to           Destination
 	vhost, queue string
-	conn         *amqp091.Connection
-	channel      *amqp091.Channel
-	returned     chan amqp091.Return
-	closed       chan *amqp091.Error
+	conn         *verbatim.Conn
+	capabilities amqp091.Table
+	channel      *verbatim.Channel
+	returned     <-chan amqp091.Return
+	closed       <-chan *amqp091.Error
 
 	unconfirmed []*amqp091.DeferredConfirmation
 	confirmed   int
@@ -87,16 +88,19 @@ type publisher struct {
 }
 
 func (p *publisher) publish(ctx context.Context, m *Message) error {
+	if ctx.Err() != nil { // What is under way is settled first, so that the count is exact.
+		return cmp.Or(p.settle(), ctx.Err())
+	}
 	vhost, queue := m.VHost, cmp.Or(p.to.Queue, m.Queue)
 	if p.to.Queue != "" {
 		vhost = ""
 	}
 	if queue != p.queue || vhost != p.vhost || len(p.unconfirmed) == p.to.Window || queue == "" {
-		if err := p.settle(ctx); err != nil {
+		if err := p.settle(); err != nil {
 			return err
 		}
 	}
-	if err := p.open(vhost, queue); err != nil {
+	if err := p.open(ctx, vhost, queue); err != nil {
 		return err
 	}
 	exchange, key := "", queue
@@ -106,26 +110,27 @@ func (p *publisher) publish(ctx context.Context, m *Message) error {
 	}
 	header, body, err := p.content(m, waits)
 	if err != nil {
-		return errors.Join(fmt.Errorf("message %d: %w", p.confirmed+len(p.unconfirmed)+1, err), p.settle(ctx))
+		return errors.Join(fmt.Errorf("message %d: %w", p.confirmed+len(p.unconfirmed)+1, err), p.settle())
 	}
-	confirm, err := p.channel.PublishWithDeferredConfirmWithContext(ctx, exchange, key, true, false, verbatim.Publishing(header, body))
+	confirm, err := p.channel.Publish(exchange, key, verbatim.Publishing(header, body))
 	if err != nil {
-		return cmp.Or(p.settle(ctx), err) // An earlier message may have closed the channel.
+		return cmp.Or(p.settle(), err) // An earlier message may have closed the channel.
 	}
 	p.unconfirmed = append(p.unconfirmed, confirm)
 	return nil
 }
 
 // open connects to a vhost, or to the URL's if that is empty, and checks that a queue exists, or the exchange whose delays it holds.
-func (p *publisher) open(vhost, queue string) (err error) {
+func (p *publisher) open(ctx context.Context, vhost, queue string) (err error) {
 	if queue == "" {
 		return errors.New("a message's queue is not known: name one with --queue")
 	}
 	if p.conn == nil || vhost != p.vhost {
 		p.close()
-		if p.conn, _, err = verbatim.Dial(p.to.URL, amqp091.Config{Vhost: vhost}, dialPatience); err != nil {
+		if p.conn, err = verbatim.Connect(ctx.Done(), p.to.URL, amqp091.Config{Vhost: vhost}, dialPatience); err != nil {
 			return err
 		}
+		p.capabilities, _ = p.conn.Properties()["capabilities"].(amqp091.Table)
 		if err := p.checkBroker(); err != nil {
 			return err
 		}
@@ -133,24 +138,23 @@ func (p *publisher) open(vhost, queue string) (err error) {
 			return err
 		}
 		p.vhost, p.queue = vhost, ""
-		p.returned = p.channel.NotifyReturn(make(chan amqp091.Return, p.to.Window))
-		p.closed = p.channel.NotifyClose(make(chan *amqp091.Error, 1))
-		err = p.channel.Confirm(false)
+		p.closed, p.returned = p.channel.Watch(p.to.Window)
+		err = p.channel.Confirm()
 	}
 	if err == nil && queue != p.queue {
 		p.queue = queue
 		if exchange, delays := strings.CutPrefix(queue, meta.DelayQueuePrefix); delays {
-			return withDelayAdvice(p.channel.ExchangeDeclarePassive(exchange, routing.Delayed, true, false, false, false, nil), queue)
+			return withDelayAdvice(p.channel.LookForExchange(exchange, routing.Delayed), queue)
 		}
-		_, err = p.channel.QueueDeclarePassive(queue, true, false, false, false, nil)
+		_, err = p.channel.Look(queue, nil)
 	}
 	return err
 }
 
 // settle waits for the confirms of all that was sent.
-func (p *publisher) settle(ctx context.Context) error {
+func (p *publisher) settle() error {
 	for _, confirm := range p.unconfirmed {
-		acked, err := confirm.WaitContext(ctx)
+		acked, err := p.channel.Await(confirm)
 		if err != nil {
 			return err
 		}
@@ -184,14 +188,11 @@ func withDelayAdvice(err error, queue string) error {
 
 func (p *publisher) close() {
 	if p.conn != nil {
-		_ = p.conn.Close() // All that counts has been confirmed.
+		p.conn.Close()
 	}
 }
 
-func (p *publisher) can(capability string) bool {
-	capabilities, _ := p.conn.Properties["capabilities"].(amqp091.Table)
-	return capabilities[capability] == true
-}
+func (p *publisher) can(capability string) bool { return p.capabilities[capability] == true }
 
 // checkBroker refuses one that could drop a message unasked.
 func (p *publisher) checkBroker() error {

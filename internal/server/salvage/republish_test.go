@@ -14,7 +14,7 @@ func publisherTo(to Destination, capabilities ...string) *publisher {
 	for _, name := range capabilities {
 		table[name] = true
 	}
-	return &publisher{to: to, conn: &amqp091.Connection{Properties: amqp091.Table{"capabilities": table}}}
+	return &publisher{to: to, capabilities: table}
 }
 
 func envelopeOf(t *testing.T, m Message, to Destination) amqp.Moved {

@@ -173,11 +173,14 @@ func TestRabbitMQ4ClientsThatCannotMoveAreNamed(t *testing.T) {
 		return from.api.try(t, "GET /api/connections", "", &connections) == 200 && len(connections) == 4
 	})
 
-	plan := startMover(t, from.side, to, "--dry-run").finish(t, 0)
+	plan := startMover(t, from.side, to, "--dry-run").finish(t, 3)
+	wantEqual(t, "sessions and retained messages are named", len(plan.LeftBehind), 2)
+	startMover(t, from.side, to, "--dry-run", "--skip", "/mqtt-").finish(t, 0)
 	for _, protocol := range []string{"MQTT", "STOMP", "AMQP 1-0"} {
 		plan.wantNote(t, "speak "+protocol, "127.0.0.1", "guest")
 	}
-	plan.wantNote(t, "also listens for mqtt, stomp, stream")
+	plan.wantNote(t, "also listens for stomp, stream")
+	plan.wantNote(t, "also listens for MQTT", "no port for that yet")
 	plan.wantNote(t, "new logins", "outsider")
 	wantEqual(t, "the MQTT session is left", strings.Contains(plan.of("mqtt-subscription-sqos1").Skipped, "MQTT"), true)
 }

@@ -61,6 +61,7 @@ func startDrover(t *testing.T) side {
 // account is part of what `drover migrate --json` prints.
 type account struct {
 	Refused, Obstacles, Notes, Changes []string
+	LeftBehind                         []string `json:"left_behind"`
 	Queues                             []queueAccount
 }
 

@@ -15,7 +15,11 @@ func TestARestoreOfAnotherReleaseIsToldWhichCommandToUse(t *testing.T) {
 	t.Parallel()
 	var batch bytes.Buffer
 	must(t, backup.Encode(&batch, map[string]any{"VHost": "/", "Messages": [][]any{{[]byte("fewer fields than today")}}}))
-	answer, err := http.Post(startCluster(t, 1).node(0).API().URL+admin.RestorePath, backup.ContentType, &batch)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, startCluster(t, 1).node(0).API().URL+admin.RestorePath, &batch)
+	must(t, err)
+	request.Header.Set("Content-Type", backup.ContentType)
+	request.Header.Set(admin.KnownVersionHeader, "99") // Without it the node would not read the body.
+	answer, err := http.DefaultClient.Do(request)
 	must(t, err)
 	defer answer.Body.Close()
 	text, err := io.ReadAll(answer.Body)

@@ -253,7 +253,7 @@ func (a *answerer) do(q asked) {
 		} else {
 			complete()
 		}
-	case meta.RestoreRetained:
+	case meta.RestoreRetained, meta.BringRetained:
 		if err := meta.CheckRestoreRetained(a.state.Upgrade.Active); err != nil {
 			a.refuse(q, err)
 		} else {

@@ -43,7 +43,7 @@ type RestoreRetained struct {
 	KeepsExisting bool
 }
 
-// CheckRestoreRetained refuses that command while the cluster has nodes that could not apply it.
+// CheckRestoreRetained refuses that command and BringRetained while the cluster has nodes that could not apply them.
 func CheckRestoreRetained(active version.Number) *Error {
 	if active >= version.Seventh {
 		return nil

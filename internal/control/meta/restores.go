@@ -69,6 +69,17 @@ type RestoreRun struct {
 	Fills map[ident.Group]Fill `cbor:",omitempty"`
 	// Retained counts, by vhost, the backup's retained messages that it has dealt with. It needs version.Seventh.
 	Retained map[string]uint64 `cbor:",omitempty"`
+	// Brought is only in a record of MoveFrom. It has a BroughtSum by vhost and key, and needs version.Seventh.
+	Brought map[string]map[string]uint64 `cbor:",omitempty"`
+}
+
+// items counts what the record has to say.
+func (r *RestoreRun) items() int {
+	count := len(r.Fills) + len(r.Defines) + len(r.Retained)
+	for _, keys := range r.Brought {
+		count += len(keys)
+	}
+	return count
 }
 
 // FillStage is how far a restore has come with one queue. Within a stage, the queue's own receipts say more.
@@ -152,7 +163,10 @@ func (rs *restores) OpenRestores() (scopes []string) {
 func cloneRestores(runs []*RestoreRun) (cloned []*RestoreRun) {
 	for _, r := range runs {
 		c := *r
-		c.Fills, c.Retained = maps.Clone(r.Fills), maps.Clone(r.Retained)
+		c.Fills, c.Retained, c.Brought = maps.Clone(r.Fills), maps.Clone(r.Retained), maps.Clone(r.Brought)
+		for vhost, keys := range r.Brought {
+			c.Brought[vhost] = maps.Clone(keys)
+		}
 		cloned = append(cloned, &c)
 	}
 	return cloned
@@ -318,7 +332,7 @@ func (rs *restores) forgetOldRestores(latest *RestoreRun) {
 		if r.Open || r == latest {
 			return false
 		}
-		items := len(r.Fills) + len(r.Defines) + len(r.Retained)
+		items := r.items()
 		if items == 0 || ended >= endedRestoresMax || fills >= endedFillsMax {
 			return true
 		}
@@ -379,6 +393,7 @@ func (rs *restores) forgetFills(vhost string) {
 	rs.Restores = slices.DeleteFunc(rs.Restores, func(r *RestoreRun) bool {
 		maps.DeleteFunc(r.Fills, func(_ ident.Group, f Fill) bool { return f.VHost == vhost })
 		delete(r.Retained, vhost)
+		delete(r.Brought, vhost)
 		return r.VHost == vhost
 	})
 }

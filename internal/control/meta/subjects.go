@@ -51,6 +51,8 @@ func Subjects(cmd Command) []Subject {
 		return c.subjects()
 	case RestoreRetained:
 		return PutRetained{VHost: c.VHost, Messages: c.Messages}.subjects()
+	case BringRetained:
+		return PutRetained{VHost: c.VHost, Messages: c.Messages}.subjects()
 	case PutVHost:
 		return inVHosts(aVHost, c.Name)
 	case DeleteVHost:

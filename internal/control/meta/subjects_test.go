@@ -12,16 +12,17 @@ import (
 // A command may arrive after its client has gone, and another has made its object anew. A new kind must say why that does no harm.
 func TestEveryCommandIsFencedOrNamesItsObjectByID(t *testing.T) {
 	idField := map[string]string{
-		"DeleteQueue": "Group", "ExpectSeal": "Group", "SaveFences": "Group", "Abandon": "Group", "RenewDeclarer": "Group", "ReserveEra": "Reserved", "CommitImport": "Ticket", "Register": "Node", "NoteRival": "Era", "NoteFills": "Number",
+		"DeleteQueue": "Group", "ExpectSeal": "Group", "SaveFences": "Group", "Abandon": "Group", "RenewDeclarer": "Group", "ReserveEra": "Reserved", "CommitImport": "Ticket", "Register": "Node", "NoteRival": "Era", "NoteFills": "Number", "RestoreRetained": "Number",
 		"DetachDevice": "Owner", "ClaimWill": "Owner", "DisarmWill": "Owner", "AdoptDevices": "Of",
 	}
 	onlyAdd := strings.Fields("Readmit Note NoteLogins Finalize Forestall")
 	withoutClient := strings.Fields("Join SetHealth Place Settle FinishDrain Rewind BeginEra Presume Overtake ApplyPolicies Raise Retain FreeNames SetStopLease AdvanceHold GroupQueues UngroupQueues SetUnattended NoteDrain")
 	examples := map[string]Command{
-		"Import":      Import{Definitions: Definitions{Policies: []Policy{{}}}},
-		"PutRetained": PutRetained{Messages: []amqp.Message{nil}},
-		"BeginImport": BeginImport{Claims: []Claim{{}}},
-		"ReleaseHold": ReleaseHold{VHosts: []string{"/"}},
+		"Import":        Import{Definitions: Definitions{Policies: []Policy{{}}}},
+		"PutRetained":   PutRetained{Messages: []amqp.Message{nil}},
+		"BringRetained": BringRetained{Messages: []amqp.Message{nil}},
+		"BeginImport":   BeginImport{Claims: []Claim{{}}},
+		"ReleaseHold":   ReleaseHold{VHosts: []string{"/"}},
 	}
 	for _, kind := range commands {
 		cmd, hasExample := examples[kind.Name()]

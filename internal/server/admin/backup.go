@@ -158,7 +158,7 @@ func (s *server) restoreRecord(r *http.Request, encoded *[]byte) (answer Restore
 	}
 	cmd, _ := meta.DecodeCommand(*encoded) // What cannot be decoded is none of these.
 	switch c := cmd.(type) {
-	case meta.BeginRestore, meta.NoteFills, meta.RestoreRetained:
+	case meta.BeginRestore, meta.NoteFills, meta.RestoreRetained, meta.BringRetained:
 	case meta.PutRetained:
 		if err := meta.CheckDevices(s.metadata.Cluster().Upgrade.Active); err != nil {
 			return answer, err

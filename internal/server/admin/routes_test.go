@@ -107,7 +107,7 @@ func TestNoRouteTakesAnUnknownKeyInSilence(t *testing.T) {
 		}
 		w := c.Call(root, method, path, body)
 		isNamed := strings.Contains(w.Body.String()+w.Header().Get("Drover-Warning"), "surprise")
-		takesNoJSON := regexp.MustCompile(`/(backup|restore|api/parameters)\b`).MatchString(path) && w.Code >= http.StatusBadRequest
+		takesNoJSON := regexp.MustCompile(`/(backup|restore|import/step|api/parameters)\b`).MatchString(path) && w.Code >= http.StatusBadRequest
 		if !isNamed && !takesNoJSON {
 			t.Errorf("%s: %d %.200s", route.Pattern, w.Code, w.Body)
 		}

@@ -25,16 +25,28 @@ func (t *taking) readRetained(ctx context.Context) (retainedMessages, error) {
 	}
 	found := retainedMessages{}
 	for _, vhost := range t.defined.lists["vhosts"] {
-		for q := (&meta.RetainedQuery{VHost: vhost.Name, Filters: []meta.Subscription{{Key: "#"}}, ShowsAll: true}); q != nil; {
-			page, err := t.Cluster.Retained(ctx, *q)
-			if err != nil {
-				return nil, err
-			}
-			for _, m := range page.Matches {
-				found[vhost.Name] = append(found[vhost.Name], m.Message)
-			}
-			q = page.Next
+		messages, err := RetainedIn(ctx, t.Cluster, vhost.Name)
+		if err != nil {
+			return nil, err
 		}
+		if len(messages) > 0 {
+			found[vhost.Name] = messages
+		}
+	}
+	return found, nil
+}
+
+// RetainedIn returns the retained messages of one vhost, in the order of their keys.
+func RetainedIn(ctx context.Context, c Cluster, vhost string) (found []amqp.Message, _ error) {
+	for q := (&meta.RetainedQuery{VHost: vhost, Filters: []meta.Subscription{{Key: "#"}}, ShowsAll: true}); q != nil; {
+		page, err := c.Retained(ctx, *q)
+		if err != nil {
+			return nil, err
+		}
+		for _, m := range page.Matches {
+			found = append(found, m.Message)
+		}
+		q = page.Next
 	}
 	return found, nil
 }

@@ -50,10 +50,18 @@ type backupNode struct {
 	shunnedUntil atomic.Pointer[time.Time]
 }
 
-// newBackupClient reaches the node of --url, and others with the same login.
-func newBackupClient(o *operator, others []string, patience time.Duration, bytesPerSecond uint64) (*backupClient, error) {
+func backupClientOf(patience time.Duration, nodes ...*client) *backupClient {
 	c := &backupClient{patience: patience, limiter: rate.NewLimiter(rate.Inf, queuehost.BackupReadBytes)}
 	c.buffers.New = func() any { return new(bytes.Buffer) }
+	for _, n := range nodes {
+		c.nodes = append(c.nodes, &backupNode{client: n})
+	}
+	return c
+}
+
+// newBackupClient reaches the node of --url, and others with the same login.
+func newBackupClient(o *operator, others []string, patience time.Duration, bytesPerSecond uint64) (*backupClient, error) {
+	c := backupClientOf(patience)
 	if bytesPerSecond > 0 {
 		c.limiter.SetLimit(rate.Limit(bytesPerSecond))
 	}

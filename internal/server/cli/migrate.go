@@ -39,7 +39,9 @@ header ` + migrate.RepeatHeader + `.
 
 It exits with 3 if a definition was refused or has changed at the source meanwhile, or if the source
 still has messages or consumers. That includes messages in a skipped queue that can dead-letter into
-a moved one. A dry run exits with 3 if a queue cannot be moved, even one that is empty now.
+a moved one. It also does for what it cannot move or see: MQTT's sessions at RabbitMQ, retained messages
+from or to RabbitMQ, and messages in RabbitMQ's delayed exchanges. The report says what to give to --skip to accept that.
+A dry run exits with 3 if a queue cannot be moved, even one that is empty now.
 
 The report's columns count each queue's messages. FOUND were at the source when the run began, and LEFT
 are there now. MAY REPEAT are those of the MOVED that have that header. EXPIRED OR CONSUMED left the
@@ -242,6 +244,9 @@ func (o *operator) concludeDryRun(r migrate.Report) error {
 		return exitf(exitRefused, "%s would be refused, and %s cannot be moved",
 			count(len(r.Refused), "definition", "definitions"), count(t.failed, "queue", "queues"))
 	}
+	if err == nil && len(r.LeftBehind) > 0 {
+		return exitf(exitRefused, "the move would leave behind %s", printable(r.LeftBehind[0]))
+	}
 	return err
 }
 
@@ -270,6 +275,8 @@ func (o *operator) concludeMigration(r migrate.Report, took time.Duration, failu
 	case t.feeding > 0:
 		return exitf(exitRefused, "the source still has messages in %s that can pass them on to a moved queue. Run this again once they have left, or move them too",
 			count(t.feeding, "skipped queue", "skipped queues"))
+	case len(r.LeftBehind) > 0:
+		return exitf(exitRefused, "the move leaves behind %s", printable(r.LeftBehind[0]))
 	case len(r.Refused) > 0:
 		return exitf(exitRefused, "%s could not be taken over; the rest was", count(len(r.Refused), "definition", "definitions"))
 	}
@@ -335,5 +342,6 @@ func (o *operator) printFindings(r migrate.Report, refusedHeading string) {
 	section("Notes:", r.Notes)
 	section("--follow refuses to start:", r.Obstacles)
 	section(refusedHeading, r.Refused)
+	section("This stays at the source:", r.LeftBehind)
 	section("The target lacks these changes, which were made at the source during this run:", r.Changes)
 }

@@ -67,6 +67,7 @@ func brokerOf(role string, urls []url.URL, nodes ...*client) migrate.Broker {
 			})
 			return doc, err
 		},
+		Store:   backupClientOf(leaderlessPatience, nodes...),
 		APIUser: c.login.Username(), APIHost: (&url.URL{Host: c.host}).Hostname(),
 		URLs: urls, TLS: c.http.Transport.(*http.Transport).TLSClientConfig.Clone(),
 	}

@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-// Drover speaks only AMQP, and knows only the users in its own catalog. The survey names the source's clients that need more.
+// Drover speaks only AMQP and MQTT, and knows only the users in its own catalog. The survey names the source's clients that need more.
 
 // protocolV1 is how the management API names AMQP 1.0.
 const protocolV1 = "AMQP 1-0"
@@ -26,6 +26,8 @@ type connection struct {
 	Container             string `json:"container_id"`
 }
 
+func (c connection) speaksMQTT() bool { return strings.Contains(c.Protocol, "MQTT") }
+
 // problem says why the client cannot simply be pointed at Drover, if it cannot.
 func (c connection) problem(hasPassword map[string]bool) string {
 	switch {
@@ -33,8 +35,12 @@ func (c connection) problem(hasPassword map[string]bool) string {
 		return "" // It has yet to log in.
 	case strings.HasPrefix(c.Protocol, "Direct"):
 		return "These clients run inside RabbitMQ, as shovels and federation links do, and Drover has no such plugins (docs/shovels.md)"
-	case !c.speaksAMQP():
+	case strings.Contains(c.Protocol, "MQTT 5"):
+		return "These clients speak MQTT 5, and can connect to Drover only with MQTT 3.1.1 (docs/mqtt.md)"
+	case !c.speaksAMQP() && !c.speaksMQTT():
 		return fmt.Sprintf("These clients speak %s, and cannot connect to Drover", c.Protocol)
+	case c.speaksMQTT() && hasPassword[c.User]:
+		return "These clients speak MQTT, and start at Drover without a session. There a dot in their topics is a slash in a routing key (docs/mqtt.md)"
 	case c.Mechanism == "EXTERNAL", c.Mechanism == "ANONYMOUS":
 		return fmt.Sprintf("These clients log in by %s, which Drover allows only once it is switched on (docs/operations.md)", c.Mechanism)
 	case c.Mechanism != "" && c.Mechanism != "PLAIN" && c.Mechanism != "AMQPLAIN":
@@ -66,8 +72,13 @@ func (j *Job) listClients(ctx context.Context) error {
 
 // noteClients looks at the clients that are connected now, and at the listeners and logins that others may use.
 func (j *Job) noteClients(ctx context.Context) error {
-	if j.fromProduct.isDrover || !j.toProduct.isDrover {
+	if j.fromProduct.isDrover {
 		return nil
+	}
+	if !j.toProduct.isDrover {
+		source, err := listenersOf(ctx, j.From)
+		j.listRabbitMQsDevices(slices.ContainsFunc(source, isMQTT))
+		return err
 	}
 	hasPassword := map[string]bool{}
 	for _, u := range j.source.items("users") {
@@ -85,16 +96,32 @@ func (j *Job) noteClients(ctx context.Context) error {
 	return j.noteListeners(ctx)
 }
 
-func (j *Job) noteListeners(ctx context.Context) error {
+func isMQTT(listener string) bool { return strings.Contains(listener, "mqtt") }
+
+func listenersOf(ctx context.Context, b Broker) (protocols []string, _ error) {
 	var overview struct{ Listeners []struct{ Protocol string } }
-	if err := j.From.API(ctx, http.MethodGet, "/api/overview", nil, &overview); err != nil {
+	err := b.API(ctx, http.MethodGet, "/api/overview", nil, &overview)
+	for _, l := range overview.Listeners {
+		protocols = append(protocols, l.Protocol)
+	}
+	return protocols, err
+}
+
+func (j *Job) noteListeners(ctx context.Context) error {
+	source, sourceErr := listenersOf(ctx, j.From)
+	target, targetErr := listenersOf(ctx, j.To)
+	if err := cmp.Or(sourceErr, targetErr); err != nil {
 		return err
+	}
+	j.listRabbitMQsDevices(slices.ContainsFunc(source, isMQTT))
+	if slices.ContainsFunc(source, isMQTT) && !slices.ContainsFunc(target, isMQTT) {
+		j.note("RabbitMQ also listens for MQTT. The target's node has no port for that yet: see docs/mqtt.md.")
 	}
 	served := []string{"amqp", "amqp/ssl", "clustering", "clustering/ssl", "http", "https", "http/prometheus", "https/prometheus"}
 	others := map[string]bool{}
-	for _, l := range overview.Listeners {
-		if !slices.Contains(served, l.Protocol) {
-			others[l.Protocol] = true
+	for _, protocol := range source {
+		if !slices.Contains(served, protocol) && !isMQTT(protocol) {
+			others[protocol] = true
 		}
 	}
 	if len(others) > 0 {

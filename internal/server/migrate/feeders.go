@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -34,6 +35,23 @@ func routesTo(source definitions, all []listed, isChosen func(listed) bool) rout
 		}
 	}
 	return r
+}
+
+// listDelayedExchanges names those of RabbitMQ's plugin. It keeps their messages in no queue, so nothing shows when the last has fallen due.
+func (j *Job) listDelayedExchanges(context.Context) error {
+	var delaying []string
+	for _, x := range j.source.items("exchanges") {
+		l := listed{VHost: x.text("vhost"), Name: x.text("name")}
+		isAccepted := j.Skip != nil && j.Skip.MatchString(listed{VHost: l.VHost, Name: rabbit.DelayQueuePrefix + l.Name}.path())
+		if x.text("type") == "x-delayed-message" && !j.fromProduct.isDrover && j.routes.fed[resource{"exchange", l.VHost, l.Name}] && !isAccepted {
+			delaying = append(delaying, l.path())
+		}
+	}
+	if len(delaying) > 0 {
+		j.leftBehind = append(j.leftBehind, "any messages that wait in these delayed exchanges, which RabbitMQ does not show: "+someOf(delaying)+". "+
+			"Keep --follow running for their longest delay after the last publisher has moved. Then give --skip "+rabbit.DelayQueuePrefix+" to the last run")
+	}
+	return nil
 }
 
 func where(all []listed, is func(listed) bool) []listed {

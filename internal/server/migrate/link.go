@@ -16,6 +16,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/verbatim"
 	"github.com/drover-mq/drover/internal/server/admin/rabbit"
+	"github.com/drover-mq/drover/internal/server/backup"
 )
 
 const (
@@ -36,7 +37,9 @@ type Broker struct {
 	// It sends body as JSON and decodes the answer into doc. Either may be nil.
 	API func(ctx context.Context, method, path string, body, doc any) error
 	// Import adds a file of definitions of any size, if the broker is Drover.
-	Import  func(ctx context.Context, file json.RawMessage) (rabbit.Imported, error)
+	Import func(ctx context.Context, file json.RawMessage) (rabbit.Imported, error)
+	// Store reads and writes the retained messages, if the broker is Drover.
+	Store   backup.Cluster
 	APIUser string
 	APIHost string
 	// URLs are the AMQP addresses of some nodes. Those of the source have a login. Those of the

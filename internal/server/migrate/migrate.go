@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/server/admin/rabbit"
+	"github.com/drover-mq/drover/internal/server/backup"
 )
 
 // ErrObstacle is the error of a run that Report.Obstacles keep from starting.
@@ -52,6 +53,8 @@ type Config struct {
 type Report struct {
 	// Refused lists the definitions that the target does not take.
 	Refused []string `json:"refused"`
+	// LeftBehind lists what else stays at the source, or may, although the operator has not left it out.
+	LeftBehind []string `json:"left_behind"`
 	// Obstacles lists why the mover will not start with Config.Follow.
 	Obstacles []string `json:"obstacles"`
 	// Notes lists what works, but may surprise.
@@ -218,11 +221,14 @@ type Job struct {
 	// usesMax takes the place of usesAtOnce under a limit on channels.
 	usesMax map[string]int
 	// sourceUses lowers that at the source, where all vhosts share the limit of one login.
-	sourceUses map[string]int
-	watch      watch
+	sourceUses   map[string]int
+	watch        watch
+	retainedMove backup.RetainedMove
 
 	mu                        sync.Mutex
 	refused, obstacles, notes []string
+	leftBehind                []string
+	retained                  retainedAccount
 	// leftOut has what the named queues need, and Config.Only does not let the run change.
 	leftOut []string
 	// importNotes are what the target says of the definitions, or would say.
@@ -236,11 +242,12 @@ type Job struct {
 // what would move and what would break. The caller must close the job.
 func Survey(ctx context.Context, c Config) (*Job, error) {
 	j := &Job{Config: c, envelopeKey: rand.Text()}
+	j.retainedMove = backup.RetainedMove{From: c.From.Store, To: c.To.Store}
 	j.From.interrupt, j.To.interrupt = ctx.Done(), ctx.Done()
 	for i := range c.Parallel {
 		j.workers = append(j.workers, &worker{job: j, from: link{broker: &j.From, next: i}, to: link{broker: &j.To, next: i}})
 	}
-	for _, step := range []func(context.Context) error{j.findTarget, j.readDefinitions, j.checkAddresses, j.listQueues, j.checkRoomInVHosts, j.noteClients, j.noteLeftovers, j.countFirst, j.readStatistics, j.leaveSubscribersQueues, j.rehearse} {
+	for _, step := range []func(context.Context) error{j.findTarget, j.readDefinitions, j.checkAddresses, j.listQueues, j.listDelayedExchanges, j.checkRoomInVHosts, j.noteClients, j.noteLeftovers, j.countFirst, j.readStatistics, j.leaveSubscribersQueues, j.surveyRetained, j.rehearse} {
 		if err := cmp.Or(step(ctx), ctx.Err()); err != nil {
 			j.Close()
 			return nil, err
@@ -284,6 +291,9 @@ func (j *Job) Run(ctx context.Context) error {
 	if err := j.bindExactly(ctx); err != nil {
 		return err
 	}
+	if err := j.moveRetained(ctx); err != nil && ctx.Err() == nil {
+		return err
+	}
 	if err := j.moveAll(ctx); err != nil {
 		return err
 	}
@@ -293,7 +303,7 @@ func (j *Job) Run(ctx context.Context) error {
 	if err := errors.Join(j.proveCounts(cleanup), j.countTarget(cleanup)); err != nil {
 		return err
 	}
-	return errors.Join(j.countHeld(cleanup), j.compareDefinitions(cleanup))
+	return errors.Join(j.countHeld(cleanup), j.compareDefinitions(cleanup), j.moveRetained(cleanup))
 }
 
 // Close ends the job's connections.
@@ -310,7 +320,8 @@ func (j *Job) Close() {
 func (j *Job) Report() Report {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	r := Report{Refused: append([]string{}, slices.Concat(j.refused, j.leftOut)...), Obstacles: append([]string{}, j.obstacles...), Notes: append([]string{}, slices.Concat(j.importNotes, j.notes, j.targetNotes)...), Queues: []Account{}}
+	r := Report{Refused: append([]string{}, slices.Concat(j.refused, j.leftOut)...), Obstacles: append([]string{}, j.obstacles...), Notes: append([]string{}, slices.Concat(j.importNotes, j.notes, j.targetNotes, j.retained.notes())...), Queues: []Account{}}
+	r.LeftBehind = append([]string{}, slices.Concat(j.leftBehind, j.retained.leftBehind)...)
 	r.Changes, r.Trouble = append([]string{}, j.watch.changes...), j.watch.failure
 	if orphans := j.watch.orphans; len(orphans) > 0 {
 		r.Notes = append(r.Notes, "The source no longer has these queues, and their copies at the target go on filling. Delete those that no consumer will use: "+strings.Join(orphans, ", ")+".")

@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// RabbitMQ keeps a subscription of another protocol in a queue. Its client cannot connect to Drover, and so will look for
+// RabbitMQ keeps a subscription of another protocol in a queue. Its client cannot resume that at Drover, and so will look for
 // its messages at the source. Such a queue is neither emptied, nor declared at the target, where it would fill for ever.
 
 // subscriptionPrefixes begin the names that RabbitMQ's plugins give such queues. Their forms over WebSocket share them.
@@ -33,7 +33,7 @@ func (j *Job) protocolOf(l listed) string {
 // that move, and nothing tells which. So it is declared at the target, and its messages stay until an operator decides.
 func (j *Job) failIfReadByOthers(q *queue) {
 	if protocol := j.foreignReaders[q.key()]; protocol != "" && q.Skipped == "" {
-		q.fail(fmt.Errorf("a client reads it over %s, and cannot connect to Drover. If the queue is that client's own, give it to --skip, "+
+		q.fail(fmt.Errorf("a client reads it over %s, and could not at Drover. If the queue is that client's own, give it to --skip, "+
 			"and delete it at the target. Otherwise stop that client first", protocol))
 	}
 }

@@ -173,6 +173,7 @@ func (j *Job) keepTargetsOwn() {
 func (j *Job) adaptToRabbitMQ(existing definitions) error {
 	j.note("RabbitMQ cannot be asked beforehand what it would refuse. If it refuses a definition, no message is moved.")
 	j.noteLostDefaults()
+	j.adaptSessionsToRabbitMQ()
 	j.leaveHeldBindings(existing)
 	if err := rabbit.CheckUndefined(j.definitions); err != nil {
 		return err
@@ -376,6 +377,8 @@ func (j *Job) reasonToSkip(l listed) string {
 		return "it is a stream"
 	case strings.HasPrefix(l.Name, rabbit.DelayQueuePrefix):
 		return "its messages wait in a delayed exchange, and move once they are due"
+	case j.protocolOf(l) == "MQTT":
+		return "it holds a session of MQTT, whose subscriptions RabbitMQ does not spell exactly"
 	case j.protocolOf(l) != "":
 		return "it holds a subscription of " + j.protocolOf(l) + ", whose reader cannot connect to Drover"
 	case l.AutoDelete:

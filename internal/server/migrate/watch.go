@@ -31,6 +31,7 @@ func (j *Job) watchDefinitions(ctx context.Context) (stop func()) {
 		for rest := compareEvery; sleep(ctx, rest); {
 			began := time.Now()
 			_ = j.compareDefinitions(ctx) // The report has the error.
+			_ = j.moveRetained(ctx)       // The last call counts.
 			rest = max(compareEvery, compareRest*time.Since(began))
 		}
 	})

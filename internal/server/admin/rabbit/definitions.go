@@ -397,6 +397,7 @@ func (in *importer) definitions() (d meta.Definitions) {
 		}
 		return keep(&d.Bindings, record, err)
 	})
+	in.leaveOutSessions(&d)
 	section(in, "parameters", func(p parameter) error {
 		if err := in.place(&p.VHost); err != nil {
 			return err

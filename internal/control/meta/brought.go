@@ -1,0 +1,93 @@
+package meta
+
+import (
+	"cmp"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/drover-mq/drover/internal/amqp"
+)
+
+// `drover migrate` copies another cluster's retained messages again and again, while clients move over from there.
+// Two things keep that from undoing what they do here. Each copy has a mark, and only a marked message is ever replaced.
+// And a record has what was last brought for each key, so that a message which a client has cleared does not come back.
+
+// broughtField is that mark. Its value is the source. No subscriber sees a retained message's headers.
+const broughtField = "x-drover-brought-from"
+
+// BringRetained takes over the retained messages of another cluster. An empty body says that its key has none any more.
+// It needs version.Seventh. Its answer has, as the Ticket, the number of keys that keep a client's message instead.
+// If one found no room, Skipped says why, and the rest is not taken.
+type BringRetained struct {
+	Source, VHost string
+	Messages      []amqp.Message
+}
+
+// MoveFrom names the record of what has been brought from a cluster. That is never open, and holds no queue.
+func MoveFrom(source string) RestoreScope { return RestoreScope{Backup: "cluster " + source} }
+
+// BroughtSum stands for a message in RestoreRun.Brought. It is zero for none.
+func BroughtSum(m amqp.Message) uint64 {
+	if len(m.Body()) == 0 {
+		return 0
+	}
+	return xxhash.Sum64(m) | 1
+}
+
+func (c BringRetained) apply(s *State) (Result, *Error) {
+	v, err := s.VHosts.vhost(c.VHost)
+	if err != nil {
+		return Result{Skipped: []string{err.Text}}, nil
+	}
+	if len(c.Source) > amqp.ShortStringMax {
+		return Result{}, Errorf(Invalid, "a source has a name of at most %d bytes", amqp.ShortStringMax)
+	}
+	s.isRestoring = true
+	defer func() { s.isRestoring = false }()
+	result, brought := Result{Changed: true}, s.broughtTo(c.VHost, MoveFrom(c.Source))
+	for _, m := range c.Messages {
+		key, sum := string(m.RoutingKey()), BroughtSum(m)
+		present, exists := v.retained.messages.Get(m.RoutingKey())
+		switch {
+		case brought[key] == sum:
+		case exists && !c.hasMarked(present):
+			result.Ticket++
+		case sum == 0:
+			retain(s, v, m)
+		default:
+			if err := cmp.Or(CheckRetainedSize(m), s.checkRoom(v, c.VHost)); err != nil {
+				result.Skipped = []string{err.Text}
+				return result, nil
+			}
+			retain(s, v, amqp.NewMessage(string(m.Exchange()), key, m.Header().WithField(broughtField, c.Source), m.Body()))
+		}
+		brought[key] = sum
+		if sum == 0 {
+			delete(brought, key)
+		}
+	}
+	return result, nil
+}
+
+func (c BringRetained) hasMarked(m amqp.Message) bool {
+	source, _ := m.Header().Field(broughtField)
+	text, _ := source.(string)
+	return text == c.Source
+}
+
+// broughtTo returns a vhost's part of a record, and makes both if need be.
+func (rs *restores) broughtTo(vhost string, scope RestoreScope) map[string]uint64 {
+	run := rs.findRestore(func(r *RestoreRun) bool { return r.RestoreScope == scope })
+	if run == nil {
+		rs.RestoreCount++
+		run = &RestoreRun{RestoreScope: scope, Number: rs.RestoreCount}
+		rs.Restores = append(rs.Restores, run)
+	}
+	if run.Brought == nil {
+		run.Brought = map[string]map[string]uint64{}
+	}
+	if run.Brought[vhost] == nil {
+		run.Brought[vhost] = map[string]uint64{}
+	}
+	return run.Brought[vhost]
+}

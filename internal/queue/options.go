@@ -8,6 +8,7 @@ const (
 	// These need version.Third.
 
 	// IgnoreUnacked has a Seal with both IfUnused and IfEmpty count only ready messages, as it does with either alone.
+	// It also marks the Claim of a Seal that has only IfUnused.
 	IgnoreUnacked Options = 1 << iota
 	// StartsRun and ContinuesRun go with a Publish that has RefuseIfFull. Once a message of a run is refused, so is
 	// the rest of the run, which would otherwise pass it. A queue follows one run at a time.

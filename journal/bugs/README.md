@@ -51,6 +51,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [start-destroys-what-it-should-set-aside](start-destroys-what-it-should-set-aside.md) | After a lost batch, a start destroyed sound entries and cold blocks that it should have set aside |
 | [dead-connection-waits-for-room](dead-connection-waits-for-room.md) | A dead connection whose publish waited for room kept its exclusive queues and its memory |
 | [closed-consumer-is-overtaken](closed-consumer-is-overtaken.md) | A consumer whose connection was closing got later messages elsewhere before its own |
+| [deleted-exchange-hides-the-alternate](deleted-exchange-hides-the-alternate.md) | Deleting a bound exchange dropped messages that an alternate would have taken |
+| [purge-takes-a-paused-workers-jobs](purge-takes-a-paused-workers-jobs.md) | A purge, or a delete with `if-unused`, took a paused worker's jobs back and dropped them |
 | [late-no-wait-purge-takes-later-messages](late-no-wait-purge-takes-later-messages.md) | A purge, delete or unbind with `no-wait` that a node read late took newer messages |
 | [backup-cannot-read-unused-queues](backup-cannot-read-unused-queues.md) | A backup could not read queues that were born idle and never used |
 | [roll-calls-a-starting-node-down](roll-calls-a-starting-node-down.md) | `drover roll` said that a node went down while its cells were still starting |

@@ -8,7 +8,7 @@ In an independent check of applications, Qpid Proton gave up after its idle time
 
 ## Cause
 
-The gateway threw the error of a `close`, an `end` or a `detach` away, and never read the code of a close of AMQP 0-9-1. By reading, a channel that the gateway itself had failed also reached the broker as an orderly close.
+The gateway threw the error of a `close`, an `end` or a `detach` away, and never read the code of a close of AMQP 0-9-1. A channel that the gateway itself had failed also reached the broker as an orderly close. A later check showed that with a result over the size limit, and with a worker that died during a request.
 
 ## Fix
 

@@ -23,8 +23,7 @@ const (
 // queues, since each unknown name is a question to the metadata.
 const NamesMax = 2048
 
-// Exchange is what a walk needs to know of an exchange. The zero value routes
-// nothing, and stands for one that does not exist.
+// Exchange is what a walk needs to know of an exchange. The zero value routes nothing.
 type Exchange struct {
 	Table Table
 	// Alternate gets what matches no binding, if HasAlternate.
@@ -36,6 +35,8 @@ type Exchange struct {
 	DelayQueue Target
 	// AutoDelete says that the DelayQueue may end by itself, which it does only while it is empty.
 	AutoDelete bool
+	// IsMissing says that it is known not to exist.
+	IsMissing bool
 	// Unattended has those of its queues that are so.
 	Unattended Unattended
 }
@@ -60,6 +61,9 @@ type Route struct {
 	Displacing []Target
 	// IsBroadcast says that its Queues are subscribers: there are several, or a fanout, topic or headers exchange has led to them.
 	IsBroadcast bool
+	// DeadEnd is a missing exchange to which a binding has led. A binding goes with its exchange, so the Finder has given
+	// an outdated source, whose alternate or other bindings may have the message by now. The walk is then abandoned.
+	DeadEnd string
 	// Steps is the work that the walk did, even if it was abandoned.
 	Steps int
 }
@@ -104,8 +108,9 @@ func (m *message) headers() amqp.Table {
 // Walker routes messages. The zero value is ready for use.
 type Walker struct {
 	message         message
-	exchanges       []string // reached, in order
-	reached         map[string]bool
+	exchanges       []string        // reached, in order
+	reached         map[string]bool // true for those to which a binding has led, and false for alternates
+	missing         []string
 	matched, queues []Target
 	displacing      []Target
 }
@@ -115,7 +120,7 @@ type Walker struct {
 func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (r Route, ok bool) {
 	w.message.finder, w.message.keys, w.message.header = f, keys, h // The last walk has cleared the rest.
 	w.exchanges = append(w.exchanges[:0], exchange)
-	w.queues, w.displacing = w.queues[:0], w.displacing[:0]
+	w.queues, w.displacing, w.missing = w.queues[:0], w.displacing[:0], w.missing[:0]
 	defer w.reset()
 	for i := 0; i < len(w.exchanges); i++ {
 		if w.exchanges[i] == "" {
@@ -125,6 +130,9 @@ func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (
 		x, ok := f.Find(w.exchanges[i])
 		if !ok || !w.message.spend(exchangeSteps) {
 			return Route{Steps: w.message.steps}, false
+		}
+		if x.IsMissing {
+			w.missing = append(w.missing, w.exchanges[i])
 		}
 		if x.DelayQueue.Group != 0 && w.message.spend(len(h)) && DelayMillis(h) > 0 {
 			w.queues = append(w.queues, x.DelayQueue)
@@ -139,7 +147,7 @@ func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (
 		case !x.HasAlternate:
 			r.HasFallback = r.HasFallback || matched && choosesOne && !x.AlternateGetsAll
 		case !matched || x.AlternateGetsAll:
-			w.reach(x.Alternate)
+			w.reach(x.Alternate, false)
 		default:
 			r.HasFallback = true
 		}
@@ -147,6 +155,11 @@ func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (
 	r.Steps = w.message.steps
 	if r.TooCostly() {
 		return Route{Steps: r.Steps}, false
+	}
+	for _, name := range w.missing {
+		if w.reached[name] {
+			return Route{DeadEnd: name, Steps: r.Steps}, false
+		}
 	}
 	slices.SortFunc(w.queues, Target.compare)
 	slices.SortFunc(w.displacing, Target.compare)
@@ -196,7 +209,7 @@ func (w *Walker) visit(x Exchange) bool {
 	w.matched = x.Table.match(&w.message, w.matched[:0])
 	for _, t := range w.matched {
 		if t.Group == 0 {
-			w.reach(t.Name)
+			w.reach(t.Name, true)
 		} else {
 			w.queues = append(w.queues, t)
 		}
@@ -204,21 +217,25 @@ func (w *Walker) visit(x Exchange) bool {
 	return len(w.matched) > 0
 }
 
-func (w *Walker) reach(exchange string) {
-	if exchange == w.exchanges[0] || w.reached[exchange] {
+func (w *Walker) reach(exchange string, isBound bool) {
+	if exchange == w.exchanges[0] {
 		return
 	}
 	if w.reached == nil {
 		w.reached = make(map[string]bool)
 	}
-	w.reached[exchange] = true
-	w.exchanges = append(w.exchanges, exchange)
+	wasBound, isKnown := w.reached[exchange]
+	w.reached[exchange] = wasBound || isBound
+	if !isKnown {
+		w.exchanges = append(w.exchanges, exchange)
+	}
 }
 
 // reset lets go of the message, which may be large.
 func (w *Walker) reset() {
 	w.message = message{}
 	clear(w.exchanges)
+	clear(w.missing)
 	clear(w.reached)
 }
 

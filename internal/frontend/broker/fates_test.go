@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -19,6 +20,7 @@ type address struct {
 	kind                  string // of the exchange
 	isMandatory, isShared bool
 	isBroadcast           bool
+	through               string // an exchange that is bound to "x" in place of the queue
 }
 
 var addresses = map[string]address{
@@ -42,7 +44,7 @@ func (to address) lay(a *app, isDelayed bool) (exchange, key string) {
 		d.Type, d.Args = routing.Delayed, amqp.Table{routing.DelayedType: to.kind}
 	}
 	a.ok(a.exchange(d))
-	a.ok(a.bind(Binding{Source: "x", Destination: "q", Key: "1"}))
+	a.ok(a.bind(Binding{Source: "x", Destination: cmp.Or(to.through, "q"), ToExchange: to.through != "", Key: "1"}))
 	if to.isShared {
 		a.durable("other", nil)
 		a.ok(a.bind(Binding{Source: "x", Destination: "other", Key: "1"}))

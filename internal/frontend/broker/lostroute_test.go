@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/frontend/form"
 )
 
@@ -28,5 +29,31 @@ func sendDelayedWithoutARoute(t *testing.T, connect func(*rig, int) *app) {
 	r.wantKept("mandatory")
 	if a.mustGet("q", true).Message.Header().HasField(form.MandatoryHeader) {
 		t.Error("a consumer sees the mark")
+	}
+}
+
+func TestAMessageDoesNotFollowABindingToAnExchangeThatHasBeenDeleted(t *testing.T) {
+	for way, send := range ways {
+		t.Run(way, func(t *testing.T) {
+			r := newRig(t)
+			a := r.connect(0)
+			a.durable("q", nil)
+			a.durable("kept", nil)
+			a.ok(a.bind(Binding{Source: "amq.fanout", Destination: "kept"}))
+			a.ok(a.exchange(ExchangeDeclare{Name: "orders", Type: "fanout", Args: amqp.Table{"alternate-exchange": "amq.fanout"}}))
+			a.ok(a.exchange(ExchangeDeclare{Name: "billing", Type: "fanout"}))
+			a.ok(a.bind(Binding{Source: "orders", Destination: "billing", ToExchange: true}))
+			var outdated *feed.Route
+			r.nodes[0].Lease("/", "orders", func(x *feed.Route, _ error) { outdated = x })
+			r.settle()
+			a.ok(a.deleteExchange("billing", false))
+			for _, n := range r.nodes {
+				n.routes["orders"] = outdated
+				n.loop.After(5*time.Second, func() { delete(n.routes, "orders") })
+			}
+			send(r, address{kind: "fanout", through: "orders"})
+			r.world.RunFor(10 * time.Second)
+			r.wantQueue("kept", "m")
+		})
 	}
 }

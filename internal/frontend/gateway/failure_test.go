@@ -99,6 +99,7 @@ func TestACloseWithAnErrorIsAFailureInAMQP091(t *testing.T) {
 		{0, &amqp.ConnectionClose{Code: amqp.InternalError}, []string{"job"}},
 		{1, &amqp.ChannelClose{Code: amqp.PreconditionFailed}, []string{"job"}},
 		{1, &amqp.ChannelClose{Code: 200, Text: "Closed due to exception from Consumer"}, []string{"job"}},
+		{1, &amqp.BasicPublish{}, []string{"job"}},
 	} {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			socket := s.dial(t).Conn
@@ -112,7 +113,11 @@ func TestACloseWithAnErrorIsAFailureInAMQP091(t *testing.T) {
 			check(t, err)
 			check(t, ch.Publish("", t.Name(), false, false, amqp091.Publishing{Body: []byte("job")}))
 			<-jobs
-			_, err = socket.Write(amqp.AppendMethod(nil, c.channel, c.close))
+			if _, isPublish := c.close.(*amqp.BasicPublish); isPublish { // The gateway itself closes the channel.
+				err = ch.Publish("", "", false, false, amqp091.Publishing{Body: make([]byte, messageBytesMax+1)})
+			} else {
+				_, err = socket.Write(amqp.AppendMethod(nil, c.channel, c.close))
+			}
 			check(t, err)
 			s.expectKept(t, c.kept...)
 		})

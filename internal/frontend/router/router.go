@@ -17,6 +17,9 @@ import (
 // LeaseWaitMax bounds a message's wait for leases that each run out before the last has come.
 const LeaseWaitMax = 30 * time.Second
 
+// deadEndPause is how long a walk waits for the change of an exchange that is still bound to a missing one. That is on its way, or the lease will lapse.
+const deadEndPause = 5 * time.Millisecond
+
 // Forever is the deadline of a message that must not be given up.
 const Forever time.Duration = math.MaxInt64
 
@@ -68,6 +71,8 @@ type Router struct {
 type Trail struct {
 	// wanted is the exchange at which it stopped, if any.
 	wanted string
+	// isDeadEnd says that this is a routing.Route's DeadEnd.
+	isDeadEnd bool
 	// If the walk has begun, entrance is its first exchange, or nil if that is missing.
 	hasBegun bool
 	entrance *feed.Route
@@ -116,6 +121,9 @@ func (r *Router) walk(seq uint64, exchange string, h amqp.Header, route *Route) 
 	r.seq, r.keys = seq, append(append(r.keys[:0], route.Key), route.MoreKeys...)
 	route.Route, _ = r.b.Walker.Walk(exchange, r.keys, h, r.finder)
 	clear(r.keys)
+	if route.DeadEnd != "" {
+		r.wanted, r.isDeadEnd = route.DeadEnd, true
+	}
 }
 
 // WalkPublish is walk for a client's message. It returns the topic exchanges on its way, if those are asked for.
@@ -156,7 +164,7 @@ func (r *Router) TakeEntrance() (x *feed.Route, hasBegun bool) {
 	return x, r.hasBegun
 }
 
-// Find implements routing.Finder. It takes a missing exchange as empty.
+// Find implements routing.Finder.
 func (r *Router) Find(name string) (routing.Exchange, bool) {
 	leased, ok := r.b.Metadata.Leased(r.vhost, name)
 	var x *Table
@@ -174,7 +182,7 @@ func (r *Router) Find(name string) (routing.Exchange, bool) {
 		r.hasBegun, r.entrance = true, leased
 	}
 	if !ok {
-		return routing.Exchange{}, true
+		return routing.Exchange{IsMissing: true}, true
 	}
 	r.Met.note(&leased.Exchange)
 	if r.notesTopics && IsTopic(leased) {
@@ -226,6 +234,9 @@ func (r *Router) AwaitLease(deadline, pause time.Duration) (isLeasing bool) {
 		return false
 	}
 	r.isLeasing = true
+	if r.isDeadEnd {
+		pause = max(pause, deadEndPause)
+	}
 	if pause > 0 {
 		r.b.Loop.After(pause, r.lease)
 	} else {

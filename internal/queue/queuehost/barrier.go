@@ -13,10 +13,31 @@ type barrier struct {
 	line   []*link // those that hold back commands, in order of arrival
 }
 
-// needsBarrier reports whether a command would go wrong if a dead gateway's consumers
-// and messages were still counted as in use. A delete without conditions would not. To fence for it would make those messages ready, and drop them.
-func needsBarrier(c *queue.Command) bool {
-	return c.Verb == queue.Consume || c.Verb == queue.Get || c.Verb == queue.Claim && c.Options&queue.Closes == 0
+// A need is what a command needs of the other gateways. Each includes those before it.
+type need uint8
+
+const (
+	noBarrier need = iota
+	// passSilent needs the answers of those that live. To fence another would make its worker's jobs ready, and a delete would drop them.
+	// One that has consumers is fenced all the same, since those refuse the delete.
+	passSilent
+	// outwaitSilent also waits until one that seems dead has answered, or has been fenced in its own time. So a worker rides out a pause.
+	outwaitSilent
+	// fenceSilent fences such a one at once.
+	fenceSilent
+)
+
+// needOf says whether a command would go wrong if a gateway's consumers and messages were still counted as in use. A delete without conditions would not.
+func needOf(c *queue.Command) need {
+	switch {
+	case c.Verb == queue.Consume, c.Verb == queue.Get:
+		return fenceSilent
+	case c.Verb != queue.Claim, c.Options&queue.Closes != 0:
+		return noBarrier
+	case c.Options&queue.IgnoreUnacked != 0:
+		return passSilent
+	}
+	return outwaitSilent
 }
 
 // mayEndWithAConsumer reports whether a declare needs the barrier too. The end of a consumer that has
@@ -37,8 +58,8 @@ func (br *barrier) hold(k *link, op queue.Op, b batch) {
 	if len(k.held) == 0 {
 		br.line = append(br.line, k)
 	}
-	k.returning = k.returning || b.returns
-	if b.joins {
+	k.returning, k.need = k.returning || b.returns, max(k.need, b.need)
+	if b.need != noBarrier {
 		k.heldFor = l.host.probes + 1
 	}
 	k.held = append(k.held, op)
@@ -47,7 +68,7 @@ func (br *barrier) hold(k *link, op queue.Op, b batch) {
 
 func (br *barrier) takeHeld(k *link) []queue.Op {
 	held := k.held
-	k.held, k.returning = nil, false
+	k.held, k.returning, k.need = nil, false, noBarrier
 	br.line = slices.DeleteFunc(br.line, func(o *link) bool { return o == k })
 	for i := range held {
 		br.leader.log.waitingBytes -= held[i].Size()
@@ -178,7 +199,8 @@ func (br *barrier) clears(k *link) bool {
 	for _, other := range br.leader.links {
 		switch {
 		case other == k || other.answered >= k.heldFor || !other.isBusy():
-		case other.isDown():
+		case other.isDown() && k.need == passSilent && !br.leader.session(other.gateway, other.epoch).HasConsumers():
+		case other.isDown() && (k.need != outwaitSilent || br.leader.host.mesh.Refuses(other.gateway)):
 			other.fence()
 		default:
 			cleared = false

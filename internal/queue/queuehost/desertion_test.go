@@ -102,3 +102,28 @@ func TestAFarewellThatLayLongInASocketIsLate(t *testing.T) {
 		want(t, []any{w.sealed(), w.observer.EndedLate()}, fmt.Sprint([]any{true, isLate}))
 	}
 }
+
+func TestNeitherAPurgeNorADeleteTakesBackWhatAPausedWorkerHolds(t *testing.T) {
+	for name, remove := range map[string]func(*session.Queue, func(int, error)){
+		"purge": func(q *session.Queue, done func(int, error)) { q.Purge(always, done) },
+		"delete if unused": func(q *session.Queue, done func(int, error)) {
+			q.Seal(session.SealOptions{IfUnused: true}, always, done)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := foundedWorld(t, queue.Settings{})
+			new(publisher).send(w.nodes[4], 3, 0)
+			c := w.nodes[3].consume(session.ConsumeOptions{}, false)
+			w.RunFor(time.Second)
+			c.Cancel(nil)
+			w.RunFor(time.Second)
+			w.nodes[3].loop.Pause()
+			var answer []any
+			remove(w.nodes[4].queue, func(dropped int, err error) { answer = []any{dropped, err} })
+			w.RunFor(fenceAfter - time.Second)
+			w.nodes[3].loop.Resume()
+			w.RunFor(fenceAfter)
+			want(t, []any{answer, w.stats().Unacked}, "[[0 <nil>] 3]")
+		})
+	}
+}

@@ -55,6 +55,7 @@ type fate struct {
 	heldFor uint64
 	// returning says that some of held give messages back, and have yet to.
 	returning bool
+	need      need // the greatest of theirs
 }
 
 // isBusy reports whether, once all that is proposed has applied, the session may

@@ -40,6 +40,8 @@ func (p Pace) Speed() float64 { return [...]float64{Balanced: 1, Gentle: 0.2, Ur
 type terms struct {
 	// The level begins at start, and stays below most.
 	start, most Cost
+	// least is what a pooled rate never falls below. Only a flow's terms have it.
+	least Cost
 	// tolerance is by what part of itself clients' delay may grow.
 	tolerance float64
 	drain     floor

@@ -62,6 +62,10 @@ type Tally struct {
 	// the Confirms, of the part by which that tail exceeds the usual time. Both need version.Sixth.
 	Late   uint64  `cbor:"6,keyasint,omitempty"`
 	Spread float64 `cbor:"7,keyasint,omitempty"`
+	// Lag is that of the worst node among those Serving. It needs version.Seventh.
+	Lag time.Duration `cbor:"8,keyasint,omitempty"`
+	// Unanswered marks a node's own tally, which stands in for a sum that has not come.
+	Unanswered bool `cbor:"-"`
 }
 
 // Claim counts the nodes whose work of one kind waits only for its rate. Rate and Backlog are theirs.
@@ -78,7 +82,7 @@ func (t Tally) Plus(o Tally) Tally {
 	for k, c := range t.Claims {
 		t.Claims[k] = Claim{c.Nodes + o.Claims[k].Nodes, c.Rate + o.Claims[k].Rate, c.Backlog + o.Claims[k].Backlog, c.Floor + o.Claims[k].Floor}
 	}
-	return Tally{t.Claims, t.Members + o.Members, t.Serving + o.Serving, t.Confirms + o.Confirms, t.Excess + o.Excess, t.Late + o.Late, t.Spread + o.Spread}
+	return Tally{t.Claims, t.Members + o.Members, t.Serving + o.Serving, t.Confirms + o.Confirms, t.Excess + o.Excess, t.Late + o.Late, t.Spread + o.Spread, max(t.Lag, o.Lag), false}
 }
 
 // slowdown is the part of its usual time by which a confirm is slower.
@@ -88,8 +92,8 @@ func (t Tally) slowdown() float64 { return max(t.Excess, 0) / float64(t.Confirms
 type Pool interface {
 	// Nodes is the size of the cluster.
 	Nodes() int
-	// Exchange states this node's tally for a period. It calls done once, within that
-	// period, with the sum of all nodes' tallies. If it cannot learn that, it gives back own.
+	// Exchange states this node's tally for a period. It calls done once with the sum of all nodes' tallies, perhaps
+	// several periods later. If it cannot learn that, it gives back own, and says that it is Unanswered.
 	Exchange(own Tally, period time.Duration, done func(sum Tally))
 }
 
@@ -105,9 +109,12 @@ type share struct {
 	pool      Pool
 	confirms  confirms
 	flows     [kinds]flow
+	window    window
 
 	reviewing  bool
 	reviewedAt time.Duration
+	// answeredAt is when the latest question was asked that has had an answer.
+	answeredAt time.Duration
 }
 
 // flow is this node's rate for one kind of work.
@@ -132,7 +139,7 @@ type flow struct {
 }
 
 func (sh *share) init(s *Scheduler) {
-	sh.scheduler, sh.pool, sh.confirms.tail = s, alone{}, newTail()
+	sh.scheduler, sh.pool, sh.confirms.tail, sh.window = s, alone{}, newTail(), newWindow()
 	for k := range sh.flows {
 		sh.flows[k].share = sh
 	}
@@ -169,11 +176,17 @@ func (sh *share) period() time.Duration {
 	if sh.scheduler.isServing() { // The last clients may have been those that filled a backlog, and waited long.
 		period = max(period, confirmsPerPeriod*sh.confirms.usual)
 	}
-	return min(period, sharePeriodMax)
+	return min(max(period, sh.window.lag), sharePeriodMax)
 }
 
 // learn ends a rest period. If slowing down has not helped, something else has changed what is usual.
 func (sh *share) learn() {
+	if !sh.reviewing {
+		sh.window.review(sh.scheduler.loop.Now(), false)
+	}
+	if sh.mustBeHeard() {
+		sh.reviewSoon()
+	}
 	active, slowed := 0, 0
 	for k := range sh.flows {
 		if f := &sh.flows[k]; f.began || f.rates > 0 {
@@ -186,7 +199,7 @@ func (sh *share) learn() {
 	case active == 0:
 		sh.confirms.learn()
 		sh.confirms.atRest = sh.confirms.usual
-	case slowed == active:
+	case slowed == active && sh.window.lag < lagMax:
 		sh.confirms.relearn()
 	default:
 		sh.confirms.skip()
@@ -198,6 +211,9 @@ func (sh *share) learn() {
 		}
 	}
 }
+
+// mustBeHeard reports whether this node's clients suffer from its lag. Others' moves may be the cause, although it leads none.
+func (sh *share) mustBeHeard() bool { return sh.window.isTheTrouble() && sh.scheduler.isServing() }
 
 func (sh *share) reviewSoon() {
 	if !sh.reviewing {
@@ -217,10 +233,24 @@ func (sh *share) review() {
 		backlogs[k], _ = sh.flows[k].backlog()
 		own.Claims[k] = sh.flows[k].claim(backlogs[k], l.Now()-sh.reviewedAt)
 	}
-	if sh.reviewedAt, sh.reviewing = l.Now(), backlogs != [kinds]Cost{}; sh.reviewing {
+	if sh.window.review(l.Now(), backlogs[moves] > 0); sh.window.isNarrow() && backlogs[moves] > 0 {
+		sh.flows[moves].lane.Wake()
+	}
+	if own.Serving > 0 {
+		own.Lag = sh.window.own
+	}
+	if sh.reviewedAt, sh.reviewing = l.Now(), backlogs != [kinds]Cost{} || sh.mustBeHeard(); sh.reviewing {
 		l.After(period, sh.review)
 	}
+	askedAt := l.Now()
 	sh.pool.Exchange(own, period, func(sum Tally) {
+		if askedAt < sh.answeredAt {
+			return
+		}
+		if !sum.Unanswered {
+			sh.answeredAt = askedAt
+			sh.window.hear(l.Now(), sum.Lag)
+		}
 		sh.scheduler.idleness.hear(sum, l.Now(), period)
 		for k := range sh.flows {
 			// A node that only serves others must not learn as usual what their work does to its clients.
@@ -263,7 +293,8 @@ func (f *flow) terms() terms {
 		pace = Balanced
 	}
 	t, part := pace.terms(), min(max(startNodes/Cost(f.share.pool.Nodes()), startPartMin), 1)
-	if f.startsMoves() {
+	t.least = t.start * part * probePart
+	if f.startsMoves() && !f.share.window.isNarrow() { // Confirms that are slow for distance or disks leave room for moves, and those that lag do not.
 		part = max(part, min(Cost(f.share.confirms.atRest-quickConfirm)/Cost(slowConfirm), startPartMax))
 	}
 	t.start = min(t.start*part, t.most)
@@ -327,7 +358,10 @@ func (f *flow) follow(own, sum Claim, clients Tally) {
 	if f.startsMoves() {
 		slowdown = clients.harm(t.tolerance)
 	}
-	factor, least := Cost(max(math.Pow(riseMax, 1-slowdown/t.tolerance), fallMax)), max(f.borne*keptPart, t.start*probePart)
+	factor, least := Cost(max(math.Pow(riseMax, 1-slowdown/t.tolerance), fallMax)), max(f.borne*keptPart, t.least)
+	if clients.Unanswered { // A node without clients would otherwise take silence for consent.
+		factor = fallMax
+	}
 	all, allLeast := sum.Rate*factor, least*Cost(sum.Nodes)
 	if own.Nodes == 0 || sum.Backlog < own.Backlog {
 		f.rate = max(f.rate*min(factor, 1), least)

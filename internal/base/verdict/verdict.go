@@ -10,6 +10,7 @@
 package verdict
 
 import (
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/backoff"
@@ -69,6 +70,8 @@ const (
 	freezeMin = 2 * time.Second
 	// Links are suspect at once, and sick after linksProven. By then the peers have said if the whole network is slow.
 	linksProven = 3 * time.Second
+	// A verdict is acute for so many ticks after its last evidence. A process that hardly runs has few of them.
+	acuteTicks = 50
 	// relapseMemory is how long a part must stay well for its earlier spells to be forgotten.
 	relapseMemory = 10 * time.Minute
 )
@@ -113,6 +116,9 @@ type Judge struct {
 func (j *Judge) Observe(now time.Duration, s Signs) {
 	t := j.work.note(now, s)
 	j.failing = s.Failing
+	for p := range j.spells {
+		j.spells[p].calmTicks++
+	}
 	late, isStarved := j.work.latePerSecond(now, time.Second)
 	j.comparison.noteOwn(now, Reading{Disk: max(s.Sync, s.Read), Loop: t.late, Stopped: t.stopped})
 	process := sample{at: now, part: Process, wait: t.standstill(), length: t.late}
@@ -162,9 +168,15 @@ func (j *Judge) Verdict(now time.Duration) (v Verdict) {
 	return v
 }
 
+// IsAcute reports whether a part that is suspect or sick is still losing time.
+func (j *Judge) IsAcute(now time.Duration) bool {
+	return slices.ContainsFunc(j.spells[:], func(s spell) bool { return s.holds(now) && s.calmTicks < acuteTicks })
+}
+
 // spell is the latest stretch of time in which a part was suspect or sick.
 type spell struct {
 	since, until time.Duration
+	calmTicks    int // since its last evidence
 	sick         bool
 	relapses     int
 	lost         tally
@@ -180,7 +192,7 @@ func (s *spell) extend(now time.Duration) {
 		}
 		s.since, s.sick = now, false
 	}
-	s.until = now + convalescence.Pause(s.relapses)
+	s.until, s.calmTicks = now+convalescence.Pause(s.relapses), 0
 }
 
 // withdraw ends a spell that was a mistake.

@@ -1,7 +1,7 @@
 // Package pacer lets the nodes that lead moves learn each other's rates and backlogs, and how their clients fare.
 //
 // Each tells the metadata's leader, which answers with the sums. The leader decides nothing and
-// stores nothing, so another can take over at any time. A node that gets no answer goes by its own figures.
+// stores nothing, so another can take over at any time. A node that gets no answer slows down.
 package pacer
 
 import (
@@ -19,6 +19,9 @@ import (
 
 // lifePeriods is for how many of its periods a tally counts, unless its node replaces it.
 const lifePeriods = 3
+
+// patience is how long an answer is awaited. A busy leader's late answer still says how clients fare.
+const patience = time.Second
 
 type statement struct {
 	From   ident.Node    `cbor:"1,keyasint"`
@@ -72,17 +75,25 @@ func (p *Pool) Nodes() int {
 // Exchange implements sched.Pool.
 func (p *Pool) Exchange(own sched.Tally, period time.Duration, done func(sum sched.Tally)) {
 	c := p.cluster()
-	if c == nil || c.Leader == 0 || c.Upgrade.Active < version.Third {
+	if c == nil || c.Upgrade.Active < version.Third {
 		done(own)
+		return
+	}
+	silence := own
+	if silence.Unanswered = true; c.Leader == 0 {
+		done(silence)
 		return
 	}
 	said := statement{From: p.self, Tally: own, Period: period}
 	if c.Upgrade.Active < version.Sixth {
 		said.Tally.Late, said.Tally.Spread = 0, 0
 	}
-	p.desk.Ask(c.Leader, said, period, func(sum sched.Tally, answered bool) {
+	if c.Upgrade.Active < version.Seventh {
+		said.Tally.Lag = 0
+	}
+	p.desk.Ask(c.Leader, said, patience, func(sum sched.Tally, answered bool) {
 		if !answered {
-			sum = own
+			sum = silence
 		}
 		done(sum)
 	})

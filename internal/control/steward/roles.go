@@ -35,6 +35,9 @@ func (s *Steward) fitnessViewed(n ident.Node) fitness {
 	switch w := s.viewed.group; {
 	case s.isSlowViewed(n), n == s.mesh.Self() && w.id != ident.MetaGroup && w.mayBeToBlame():
 		return ailing
+	case w.id != ident.MetaGroup && s.convalescents.mustWait(n):
+		s.agenda.trouble(w)
+		return ailing
 	case w.id == ident.MetaGroup || s.cluster == nil || !s.cluster.Transfers.Has(n):
 		return sound
 	case w.meter.isBusy():

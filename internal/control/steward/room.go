@@ -50,6 +50,11 @@ func (s *Steward) reviewMissed() {
 	}
 }
 
+// IsOnlyBehind reports whether a node that LacksRoom has named has the room, once what is on its way there has arrived.
+func (s *Steward) IsOnlyBehind(n ident.Node, r room.Request) bool {
+	return !s.outgrows(n, r) && s.mesh.Windows.WouldAdmit(n, r)
+}
+
 // isMissed reports whether a drain counts on the room of a node that is down. One that has only just returned may not have heard of that yet.
 func (s *Steward) isMissed(n ident.Node) bool {
 	return s.earmarks.needed[n.Machine()] && (!s.mesh.Alive(n) || s.mesh.Since(n) < 2*reviewPeriod)
@@ -78,7 +83,7 @@ func (s *Steward) targetRefuses(n ident.Node, r room.Request) bool {
 	if offer.Level == room.Full && s.earmarks.needed[n.Machine()] {
 		offer.Level = room.Reserved
 	}
-	return offer.Level != room.Full && !offer.Admits(r)
+	return offer.Level != room.Full && !offer.Admits(r) && !s.mesh.Windows.OnlyLags(n, r)
 }
 
 // LacksRoom returns the node that a queue's message must wait for, or zero.
@@ -86,7 +91,7 @@ func (s *Steward) targetRefuses(n ident.Node, r room.Request) bool {
 // A voter or a reserve that lacks room would fall behind, and could not help if another then
 // failed: acks and purges commit only after the publishes that it missed. So the
 // publishers wait for it, unless it is being replaced and the others are a majority.
-// They also wait for a drain's target, as targetRefuses says.
+// One that has room and only lags is left behind too, as if it were down. They also wait for a drain's target, as targetRefuses says.
 func (s *Steward) LacksRoom(id ident.Group, config member.Config, r room.Request) ident.Node {
 	for _, a := range s.reserved.moves[id] {
 		if s.targetRefuses(a.node, r) {
@@ -102,7 +107,7 @@ func (s *Steward) LacksRoom(id ident.Group, config member.Config, r room.Request
 		case !m.MayVote() || !s.mesh.Alive(m.Node):
 		case s.mesh.Windows.Room(m.Node).Admits(r):
 			withRoom = append(withRoom, m.Replica)
-		case s.mayLeaveBehind(id, m.Node):
+		case s.mayLeaveBehind(id, m.Node), s.mesh.Windows.OnlyLags(m.Node, r):
 			leftBehind = m.Node
 		default:
 			return m.Node

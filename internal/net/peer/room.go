@@ -19,6 +19,8 @@ const (
 	// chargePeriod is the least time for which bytes stay charged. It covers the
 	// turn that is under way, whose messages have not been written or sent yet.
 	chargePeriod = 10 * time.Millisecond
+	// A peer lags if its charges take so long to arrive. Its window then says more about its link than about its disk.
+	lateAfter = 100 * time.Millisecond
 )
 
 // figure is a size in a frame: zero for no limit, else one more than a number of roomUnits.
@@ -43,8 +45,8 @@ type window struct {
 	// older was charged before olderUntil, and newer since.
 	older, newer int64
 	olderUntil   time.Duration
-	// asked says that a round trip has been asked for since olderUntil.
-	asked bool
+	// askedAt is when a round trip was asked for since olderUntil, or zero.
+	askedAt time.Duration
 	// fullAt is until when a peer's alarm was last known to be on, or zero.
 	fullAt time.Duration
 }
@@ -74,7 +76,7 @@ func (ws *Windows) window(n ident.Node) *window {
 		w = &ws.mesh.link(n).window
 	}
 	if now-w.olderUntil >= chargePeriod && (ws.mesh.HeardSince(n, w.olderUntil) || !ws.mesh.Alive(n)) {
-		w.older, w.newer, w.olderUntil, w.asked = w.newer, 0, now, false
+		w.older, w.newer, w.olderUntil, w.askedAt = w.newer, 0, now, 0
 	}
 	return w
 }
@@ -92,20 +94,40 @@ func (ws *Windows) WasFullWithin(n ident.Node, d time.Duration) bool {
 func (ws *Windows) Room(n ident.Node) room.Offer {
 	w := ws.window(n)
 	charged := w.older + w.newer
-	o := room.Offer{LargestBytes: max(w.largest.bytes()-charged, 0)}
+	o := w.offer(charged)
+	if charged > 0 && o.WindowBytes == 0 && w.askedAt == 0 {
+		w.askedAt = ws.mesh.loop.Now()
+		ws.mesh.AnsweredSince(n, w.olderUntil) // An idle link would keep the charges until its next heartbeat.
+	}
+	return o
+}
+
+func (w *window) offer(chargedBytes int64) room.Offer {
+	o := room.Offer{LargestBytes: max(w.largest.bytes()-chargedBytes, 0)}
 	switch w.room {
 	case fullFigure:
 		o.Level = room.Full
 	case reservedFigure:
 		o.Level = room.Reserved
 	default:
-		o.WindowBytes = max(w.room.bytes()-charged, 0)
-	}
-	if charged > 0 && o.WindowBytes == 0 && !w.asked {
-		w.asked = true
-		ws.mesh.AnsweredSince(n, w.olderUntil) // An idle link would keep the charges until its next heartbeat.
+		o.WindowBytes = max(w.room.bytes()-chargedBytes, 0)
 	}
 	return o
+}
+
+// WouldAdmit reports whether n's disk is open, and has room for a request apart from what is on its way there.
+func (ws *Windows) WouldAdmit(n ident.Node, r room.Request) bool {
+	o := ws.window(n).offer(0)
+	return o.Level == room.Open && r.AheadBytes+r.Bytes <= o.LargestBytes
+}
+
+// OnlyLags reports whether n is a peer that WouldAdmit a request, and whose slow round trips keep its window spent.
+func (ws *Windows) OnlyLags(n ident.Node, r room.Request) bool {
+	if n == ws.mesh.Self() || !ws.WouldAdmit(n, r) {
+		return false
+	}
+	k := ws.mesh.link(n)
+	return k.window.askedAt != 0 && ws.mesh.loop.Now()-k.window.askedAt >= lateAfter || k.pace.excess >= lateAfter
 }
 
 // Charge counts bytes that are about to be sent towards n's disk.

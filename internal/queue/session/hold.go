@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/queue"
+	"github.com/drover-mq/drover/internal/queue/session/protocol"
 )
 
 // A leader whose copies lack disk space cannot simply leave a publish waiting. The
@@ -194,7 +195,11 @@ func (h *hold) review(noRoom string) {
 	}
 	s := h.session
 	h.heardAt = s.client.loop.Now()
-	h.reason = cmp.Or(noRoom, h.reason)
+	if noRoom != protocol.CopiesLag {
+		h.reason = cmp.Or(noRoom, h.reason)
+	} else if !h.told {
+		h.reason = ""
+	}
 	if s.applied < h.last || noRoom != "" && !h.shareFloor() {
 		return
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/room"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue/queuehost"
+	"github.com/drover-mq/drover/internal/queue/session/protocol"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/multiraft"
 )
@@ -24,6 +25,9 @@ type disks struct{ *Core }
 
 func (d disks) Refusal(g ident.Group, config member.Config, r room.Request) string {
 	n := d.Steward.LacksRoom(g, config, r)
+	if n != 0 && d.Steward.IsOnlyBehind(n, r) {
+		return protocol.CopiesLag
+	}
 	// A follower drops what its log cannot take, but a leader must write what it has proposed.
 	if n == 0 && !d.Log.Room().Accepts(int(r.AheadBytes+r.Bytes)) {
 		n = d.Mesh.Self()

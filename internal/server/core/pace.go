@@ -25,9 +25,18 @@ func (c *Core) clientDelays() sched.Delays {
 	return sched.Delays{Sum: sum, Count: count}
 }
 
+// lag is the signal that moves share with the door. A node that is handing over all that it leads must not wait for its own lag, which that will end.
+func (c *Core) lag() time.Duration {
+	if self := c.Mesh.Self(); c.Mesh.Resting(self) || c.Mesh.Sick(self) {
+		return 0
+	}
+	return max(c.loop.Lag(), c.Mesh.Lag())
+}
+
 // startPacing has the scheduler follow the operator's settings, and pace moves together with the other nodes.
 func (c *Core) startPacing() {
 	c.Scheduler.Join(pacer.New(c.loop, c.Mesh, c.Scheduler, c.Feed.Cluster))
+	c.Scheduler.WatchLag(c.lag)
 	c.Queues.PaceBackups(c.Scheduler.NewLine(sched.Balance))
 	c.Sessions.OnConfirm = c.Scheduler.Confirmed
 	c.Feed.OnCluster(c.setPace)

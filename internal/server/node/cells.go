@@ -188,6 +188,10 @@ func (n *node) anyCellIsStuck() bool {
 	return slices.ContainsFunc(n.cells(), func(cell *node) bool { return cell.watchdog.stuck() })
 }
 
+func (n *node) anyCellIsTooSick() bool {
+	return slices.ContainsFunc(n.cells(), func(cell *node) bool { return cell.core.TooSick() })
+}
+
 // anyCellIsCutOff gives the machine one verdict, although its cells find out at different moments.
 func (n *node) anyCellIsCutOff() bool {
 	return slices.ContainsFunc(n.cells(), func(cell *node) bool { return cell.core.CutOff() })

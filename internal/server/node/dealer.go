@@ -25,7 +25,7 @@ func (d *dealer) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if !d.first.gateway.Load().Accepting() || d.first.anyCellIsCutOff() { // The cells' doors open and shut at different moments.
+		if !d.first.gateway.Load().Accepting() || d.first.anyCellIsCutOff() || d.first.anyCellIsTooSick() { // The cells' doors open and shut at different moments.
 			strangers.HangUp(conn)
 			continue
 		}

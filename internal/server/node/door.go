@@ -39,6 +39,7 @@ var (
 	errMaintenance = errors.New("the node is in maintenance")
 	errCutOff      = errors.New("the node is cut off from its cluster")
 	errStalled     = errors.New("the node's disk has stopped syncing")
+	errTooSick     = errors.New("the node is far slower than the others, and keeps its clients waiting")
 	errUseless     = errors.New("the node reaches no queue and no metadata majority, or its disk has stalled")
 	errFrozen      = errors.New("the node's event loop is standing still")
 	errHung        = errors.New("the node's event loop is stuck")
@@ -115,6 +116,8 @@ func (n *node) keepDoor(ctx context.Context) {
 			gateway.Expel("this node is cut off from its cluster; connect to another")
 		case why == errStalled:
 			gateway.Expel("this node's disk has stopped syncing; connect to another")
+		case why == errTooSick:
+			gateway.Expel("this node is too slow to serve its clients; connect to another")
 		}
 		if why == errJoining && n.first == nil && time.Now().After(remindAt) {
 			remindAt = time.Now().Add(joinReminder)
@@ -174,6 +177,8 @@ func (n *node) unready() error {
 		return errHung
 	case slices.ContainsFunc(n.cells(), func(cell *node) bool { return cell.core.CutOffByDisk() }):
 		return errStalled
+	case n.anyCellIsTooSick(): // Even a drained node then has no time to let them go gradually.
+		return errTooSick
 	case self.State >= meta.Drained, self.Superseded:
 		return errRetired
 	case self.Maintenance:

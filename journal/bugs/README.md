@@ -54,6 +54,12 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [deleted-exchange-hides-the-alternate](deleted-exchange-hides-the-alternate.md) | Deleting a bound exchange dropped messages that an alternate would have taken |
 | [purge-takes-a-paused-workers-jobs](purge-takes-a-paused-workers-jobs.md) | A purge, or a delete with `if-unused`, took a paused worker's jobs back and dropped them |
 | [late-no-wait-purge-takes-later-messages](late-no-wait-purge-takes-later-messages.md) | A purge, delete or unbind with `no-wait` that a node read late took newer messages |
+| [hung-catalog-takes-memory](hung-catalog-takes-memory.md) | A hung write to a catalog took memory without a bound, and nothing noticed it |
+| [drain-of-a-failing-disk-never-ends](drain-of-a-failing-disk-never-ends.md) | The drain of a node that could not delete a file never ended |
+| [drain-never-leaves-a-target-that-stores-nothing](drain-never-leaves-a-target-that-stores-nothing.md) | A drain never left a target that could write no cold file |
+| [lagging-follower-is-called-low-on-disk](lagging-follower-is-called-low-on-disk.md) | One lagging follower blocked its queues' publishers, as "low on disk" |
+| [sick-node-strands-its-clients](sick-node-strands-its-clients.md) | A node with a full link kept its clients waiting, and stayed ready |
+| [drain-crowds-out-clients](drain-crowds-out-clients.md) | When CPU was short, a drain took the p99 of confirms from under 1 s to between 10 and 28 |
 | [backup-cannot-read-unused-queues](backup-cannot-read-unused-queues.md) | A backup could not read queues that were born idle and never used |
 | [roll-calls-a-starting-node-down](roll-calls-a-starting-node-down.md) | `drover roll` said that a node went down while its cells were still starting |
 | [returned-leaver-is-drained-before-it-has-erased](returned-leaver-is-drained-before-it-has-erased.md) | A leaver that returns shows as drained before it has erased its messages |

@@ -5,6 +5,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/backoff"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/verdict"
 	"github.com/drover-mq/drover/internal/control/reconcile"
 )
 
@@ -72,7 +73,7 @@ func (p *planner) reviewAvoided() (changed bool) {
 }
 
 // isLoading reports whether a node should keep the large copies that it is fetching, even if it is avoided.
-// Loading a backlog at full speed can make a sound disk or link seem sick.
+// Loading a backlog at full speed can make a sound disk or link seem sick, but cannot make a disk return errors.
 func (n *node) isLoading() bool {
-	return !n.avoided.hasNothing && (n.vitals.FetchIsFast || !n.Sick && !n.vitals.FetchIsStuck)
+	return !n.avoided.hasNothing && n.sickPart() != verdict.Faults && (n.vitals.FetchIsFast || !n.Sick && !n.vitals.FetchIsStuck)
 }

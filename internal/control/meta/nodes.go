@@ -294,11 +294,12 @@ func (c FinishDrain) apply(s *State) (Result, *Error) {
 		n.Replaced, n.Superseded = true, true
 		return Result{Changed: s.Nodes.putNode(n)}, nil
 	}
-	if !n.IsFirst() || n.State != Draining || !s.Vacated(n.ID) {
+	hasErasedLate := n.State == Drained && !n.Erased && !n.Down && !c.Unerased && s.Upgrade.Active >= version.Seventh
+	if !n.IsFirst() || n.State != Draining && !hasErasedLate || !s.Vacated(n.ID) {
 		return Result{}, nil
 	}
 	for _, n := range s.Nodes.namesakes(n.Name) {
-		n.State, n.Erased = Drained, !n.Down && s.Upgrade.Active >= version.Sixth
+		n.State, n.Erased = Drained, !n.Down && !c.Unerased && s.Upgrade.Active >= version.Sixth
 		s.Nodes.putNode(n)
 	}
 	return Result{Changed: true}, nil

@@ -120,6 +120,8 @@ type NodeStatus struct {
 	Maintenance      bool    `json:"maintenance,omitempty"`
 	Full             bool    `json:"full,omitempty"`
 	ConfirmP99Millis float64 `json:"confirm_p99_ms"`
+	// NotErased says that it is drained and running, and that its disk has kept it from erasing its messages.
+	NotErased bool `json:"not_erased,omitempty"`
 	// RepairInSeconds is set for a node that is down, and says when its copies will begin to be replaced. It is left out while something holds that back.
 	RepairInSeconds *int `json:"repair_in_seconds,omitempty"`
 	// Sick says that its disk is failing or slow, so that it leads no queue that another node can.
@@ -139,7 +141,7 @@ func (s *NodeStatus) AddCell(cell NodeStatus) {
 	s.Desired, s.Leaving = s.Desired+cell.Desired, s.Leaving+cell.Leaving
 	s.Live, s.Unreported, s.Full, s.Sick = s.Live && cell.Live, s.Unreported || cell.Unreported, s.Full || cell.Full, s.Sick || cell.Sick
 	s.ConfirmP99Millis = max(s.ConfirmP99Millis, cell.ConfirmP99Millis)
-	s.RepairInSeconds = cmp.Or(s.RepairInSeconds, cell.RepairInSeconds)
+	s.RepairInSeconds, s.NotErased = cmp.Or(s.RepairInSeconds, cell.RepairInSeconds), s.NotErased || cell.NotErased
 	s.LinksSlow, s.SickPart = s.LinksSlow || cell.LinksSlow, cmp.Or(s.SickPart, cell.SickPart)
 	s.Failing, s.Faults, s.DamagedCopies = s.Failing || cell.Failing, s.Faults+cell.Faults, s.DamagedCopies+cell.DamagedCopies
 	s.SetAside, s.SetAsideTotal = slices.Concat(s.SetAside, cell.SetAside), s.SetAsideTotal+cell.SetAsideTotal

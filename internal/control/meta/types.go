@@ -64,7 +64,7 @@ type Node struct {
 	// Superseded says that another disk has its name now, or that it is a cell which was Replaced. If it runs all the same, it
 	// takes part in its groups until they have moved, and serves no client.
 	Superseded bool `cbor:"9,keyasint,omitempty"`
-	// Erased says, if it is Drained, that it was up and empty when its drain ended. It needs version.Sixth.
+	// Erased says, if it is Drained, that it has been up and empty since its drain ended. It needs version.Sixth.
 	Erased bool `cbor:"73,keyasint,omitempty"`
 	// Vacant says that an operator has admitted the next disk to come under its name.
 	Vacant bool `cbor:"22,keyasint,omitempty"`
@@ -401,6 +401,8 @@ type Vitals struct {
 	Pinned version.Number
 	// Empty says that it has no copy, and has expunged the erased ones from its log.
 	Empty bool
+	// CannotErase says that it has no copy, and gets nowhere with expunging them. It needs version.Seventh.
+	CannotErase bool `cbor:",omitempty"`
 	// Rejoining says that some of its copies cannot be counted on yet, after a restart.
 	Rejoining  bool
 	ConfirmP99 time.Duration

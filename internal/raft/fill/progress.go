@@ -13,7 +13,7 @@ const (
 	fastLasts = 5 * time.Second
 )
 
-// gauge measures what a node stores of what it fetches.
+// gauge measures what a node makes durable of what it fetches.
 type gauge struct {
 	// waitingSince is zero unless every review since then has found work in flight, and nothing has been stored.
 	waitingSince time.Duration

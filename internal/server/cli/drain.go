@@ -44,6 +44,7 @@ func drain() *cobra.Command {
 It waits, showing progress. Once it exits with 0, no queue needs the nodes. Before you switch
 them off, let their clients leave and run "drover remove", which checks for set-aside files.
 
+It exits with 1 if no queue needs the nodes, but one of them is running and cannot erase its disk.
 It is refused, with exit code 3, if the other nodes lack room for the copies, or if some queues
 would get a majority in one rack or zone. A dry run exits in the same way.
 
@@ -121,17 +122,20 @@ func (o *operator) awaitDrain(p *progress, timeout time.Duration) error {
 		o.printRecordOf(w, p)
 		fmt.Fprintf(w, "Drained %s in %.2f s. Their clients leave within 20 s. Then run `drover remove` for them, and switch them off.\n",
 			list(p.nodes), took.Seconds())
-		if down := p.nodesDown(); len(down) > 0 {
-			fmt.Fprintf(w, "Not erased: %s. A node that is down, or whose disk has stalled, may still have messages on that disk.\n", list(down))
+		if unerased := p.nodesWhere(func(n meta.NodeStatus) bool { return !n.Live || n.NotErased }); len(unerased) > 0 {
+			fmt.Fprintf(w, "Not erased: %s. A node that is down, or whose disk fails or has stalled, may still have messages on that disk.\n", list(unerased))
+		}
+		if running := p.nodesWhere(func(n meta.NodeStatus) bool { return n.NotErased }); len(running) > 0 {
+			return fmt.Errorf("no queue needs %s any more, but messages are left on a disk that does not work. Wipe or destroy it after `drover remove`", list(running))
 		}
 	}
 	return err
 }
 
-// nodesDown returns those of the drain's nodes that were not waited for.
-func (p *progress) nodesDown() (names []string) {
+// nodesWhere returns those of the drain's nodes that match.
+func (p *progress) nodesWhere(match func(meta.NodeStatus) bool) (names []string) {
 	for _, name := range p.nodes {
-		if n, isKnown := nodeNamed(p.status, name); isKnown && !n.Live {
+		if n, isKnown := nodeNamed(p.status, name); isKnown && match(n) {
 			names = append(names, name)
 		}
 	}

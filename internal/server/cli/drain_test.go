@@ -210,3 +210,11 @@ func TestADrainNamesTheLeaversThatHaveNotErasedTheirDisks(t *testing.T) {
 		})
 	}
 }
+
+func TestADrainFailsIfARunningLeaverHasNotErasedItsDisk(t *testing.T) {
+	c := admintest.New(t, 4, 2, 40)
+	c.SetFaults(admintest.Faults{Unerased: true})
+	sh := scripted(t, c, pass, func() { c.Step(100) }, func() { c.Step(100) })
+	sh.run("drain n4").expect(1, "Not erased: n4.", "no queue needs n4 any more")
+	sh.run("status").expect(0, "not erased")
+}

@@ -158,6 +158,7 @@ func nodeNotes(n meta.NodeStatus, metadataLeader string) string {
 	note(n.LinksSlow, "network slow")
 	note(n.SickPart == "process", "process stands still")
 	note(n.DamagedCopies > 0, "repairing "+count(n.DamagedCopies, "copy", "copies"))
+	note(n.NotErased, "not erased")
 	note(n.SetAsideTotal > 0, "has set-aside files")
 	note(n.Lost, "given up for lost")
 	if n.RepairInSeconds != nil {

@@ -18,6 +18,8 @@ const (
 	probeKey = "health/probe"
 	// witnessesMax is how many machines are asked.
 	witnessesMax = 7
+	// hungAfter is how long other work on the disk must take to count as a slow sync. Some of it is large, and no client waits for it.
+	hungAfter = 5 * time.Second
 	// readBytesMin is what a read costs a disk at least.
 	readBytesMin = 64 << 10
 )
@@ -27,6 +29,7 @@ type examiner struct {
 	judge   verdict.Judge
 	verdict verdict.Verdict
 	reads   *readTimer
+	work    *timedLoop
 	written uint64 // what this cell has added to Siblings.diskBytes for its writes
 }
 
@@ -57,6 +60,31 @@ func (t *readTimer) begin(bytes int) (ended func()) {
 	}
 }
 
+// timedLoop is the loop as the log and the cold files see it. It times all that they do off the loop.
+type timedLoop struct {
+	loop.Loop
+	begun []time.Duration // the work that has not ended, in order
+}
+
+// Go implements loop.Loop.
+func (t *timedLoop) Go(work, done func()) {
+	began := t.Now()
+	t.begun = append(t.begun, began)
+	t.Loop.Go(work, func() {
+		i, _ := slices.BinarySearch(t.begun, began)
+		t.begun = slices.Delete(t.begun, i, i+1)
+		done()
+	})
+}
+
+// hungFor is how long the oldest work has taken, if that is too long.
+func (t *timedLoop) hungFor(now time.Duration) time.Duration {
+	if len(t.begun) == 0 || now-t.begun[0] < hungAfter {
+		return 0
+	}
+	return now - t.begun[0]
+}
+
 // Verdict is the health of the node's machine.
 func (c *Core) Verdict() verdict.Verdict { return c.examiner.verdict }
 
@@ -78,6 +106,9 @@ func (c *Core) signs(now time.Duration) verdict.Signs {
 	e, log := &c.examiner, c.Log.Stats()
 	written := max(log.WrittenBytes+uint64(log.PendingBytes)+c.Cold.WrittenBytes(), e.written)
 	s := verdict.Signs{Sync: c.Log.TakeLongestWait(), Read: e.reads.take(now), DiskBytes: c.config.Siblings.diskBytes.Add(written - e.written)}
+	if hung := e.work.hungFor(now); hung > s.Read { // A read that hangs is named as such.
+		s.Sync = max(s.Sync, hung)
+	}
 	e.written = written
 	if c.config.CPUTime != nil {
 		s.CPU = c.config.CPUTime()

@@ -136,6 +136,9 @@ func (s step) arguments() []string {
 	return append([]string{s.Do}, cluster.Names(s.nodes)...)
 }
 
+// leftUnerased is in the complaint of a drain that has ended beside a disk which does not work. The last check looks at what that disk holds.
+const leftUnerased = "messages are left on a disk"
+
 func (r *run) drain(ctx context.Context, s step) error {
 	r.watcher.intend(func(g *goal) {
 		for _, n := range s.nodes {
@@ -158,7 +161,7 @@ func (r *run) drain(ctx context.Context, s step) error {
 			}
 			// As an operator would, ask again if the node that was asked, or the leader, went away.
 			var exit *exec.ExitError
-			if err == nil || ctx.Err() != nil {
+			if err == nil || ctx.Err() != nil || strings.Contains(err.Error(), leftUnerased) {
 				return
 			} else if errors.As(err, &exit) && exit.ExitCode() == 1 && len(r.watcher.goal().down) > 0 {
 				r.Logf("asking again after: %v", err)

@@ -84,6 +84,8 @@ type Faults struct {
 	Lagging bool
 	// LosesCommits stops each import just before its commit.
 	LosesCommits bool
+	// Unerased says that no drained node can erase its disk.
+	Unerased bool
 	// Uncounted says that no queue's figures are known.
 	Uncounted bool
 	// OldDisks says that every queue is without a leader, and waits for an old disk.

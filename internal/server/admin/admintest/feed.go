@@ -138,7 +138,7 @@ func (c *Cluster) Status(done func(*meta.Status, error)) {
 		for _, n := range c.state.Nodes.All() {
 			if desired, leaving := c.state.Queues.Load(n.ID); !n.Hidden() {
 				s.Nodes = append(s.Nodes, meta.NodeStatus{Name: n.Name, Zone: n.Zone, Rack: n.Rack, Live: !n.Down, State: n.State.String(),
-					MetadataVoter: n.ID == 1, Maintenance: n.Maintenance, Desired: desired, Leaving: leaving,
+					MetadataVoter: n.ID == 1, Maintenance: n.Maintenance, Desired: desired, Leaving: leaving, NotErased: c.faults.Unerased && n.State == meta.Drained,
 					Copies: copies[n.ID], Leaders: copies[n.ID] / 3, Bytes: int64(copies[n.ID]) * QueueBytes})
 			}
 			s.Converged = s.Converged && n.State != meta.Draining

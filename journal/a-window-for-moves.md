@@ -1,0 +1,41 @@
+# A window for moves
+
+## The problem
+
+On a cluster that was short of CPU, [a drain crowded out the clients](bugs/drain-crowds-out-clients.md). Clients pass a door, which is a window that shrinks when loops or links lag.
+Moves had only a rate. Against a window, a rate always wins: whatever the clients gave up, the moves took.
+
+The scene has six nodes on one core beside busy loops, 40,000 queues of which 8,000 are in use, and 700 messages a second. Two nodes are drained.
+The machine was shared and had a load of 30 to 80, so single figures vary by a factor of two.
+
+## What was tried
+
+| | p99 before, s | p99 in the drain, s | the drain, s |
+|---|---|---|---|
+| v0.7.0, three runs | 0.14 to 0.87 | 15 to 18 | 37 to 45 |
+| a lower least rate, and no relearning of what is usual | | no better | |
+| a window that is halved above 10 ms of the node's own lag, three runs | 0.43 to 0.80 | 1.7, 3.9, 5.2 | 38 to over 62 |
+| a window by cost, halved above 50 ms of its own lag; silence as harm | 0.67 | 6.7 | 60 |
+| the same, with one leaver dead | 0.68 | 2.4 | 48 |
+| the same, by the lag of the worst node that serves clients | 0.23 | 2.3 | 54 |
+| the same, with slack in a leader's rounds | 0.47 | 2.6 | about 62 |
+| **the same, with a cut in proportion to the lag** | 0.11 | 0.8 | 32 |
+
+**The wrong guess was that a node's own lag would do.** A log of each window showed the leavers at 5 to 40 ms of lag, with windows of 25 to 60 moves, while the metadata's leader was 1 to 3 s behind.
+A node's lag of links is the median over its links, so it hides the one busiest node, and that node decides the p99. The pool now carries the worst lag.
+
+- Only nodes that serve clients count. A cell that keeps only the metadata lags in every large drain, and no confirm passes through it.
+- Each node states its own lag, so a hung target states none, and holds up no other move. The largest round trip of any link would have needed no new field, but would have counted that target.
+- The worst node may lag twice as much as one's own, since among hundreds of cells some are always late.
+- A sick node's lag does not count. It [lets its clients go](bugs/sick-node-strands-its-clients.md) instead.
+
+The two runs with 2.3 and 2.6 s ran side by side, and had their one bad stretch in the same seconds of the wall clock, when the machine was busiest. Outside it their worst 3 s had a p99 of 1.2 and 2.0 s.
+What the slack in a leader's rounds gains by itself is therefore not known. It is zero while round trips take under 100 ms, and without it a starved drain had tripled Raft's messages.
+
+The pool's answer used to be awaited for one period of 50 ms, and the leavers got 0 of 79. To count each such miss as harm would have slowed every large drain, whose metadata's leader is busy.
+So a late answer counts when it comes, and only a second of silence is harm.
+
+## What it costs a sound drain
+
+The window is open until the lag passes 50 ms, or 25 ms before the first move, so a cluster that keeps up never meets it. After one hiccup it is halved, and is as wide as before within about 0.3 s.
+Where confirms are slow for distance or disks, moves still start faster. Only their least rate no longer grows with that.

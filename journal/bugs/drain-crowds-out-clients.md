@@ -1,0 +1,23 @@
+# When CPU was short, a drain took the p99 of confirms from under 1 s to between 10 and 28
+
+Status: fixed
+
+## How it showed
+
+An independent check of starved clusters ran six nodes on one core beside busy loops, with 40,000 queues and 700 messages a second, and drained two nodes. The p99 was 15 to 18 s in the drain, and up to 28 s if one leaver was dead.
+
+## Cause
+
+The door held clients back because loops lagged, and moves took the CPU that this freed. Slow confirms raised the moves' least rate, a leaver that got no answer from the pool in 50 ms sped up, and nothing bounded the moves in flight.
+
+## Fix
+
+The moves in flight have a window, which follows the lag of the worst node that serves clients. Silence counts as harm, and slow confirms raise no least rate. [The design](../a-window-for-moves.md) has the options and the figures.
+
+## Test
+
+`core`: `TestMovesYieldToANodeThatLagsAndTheDrainStillEnds`. `sched`: `TestTheWindowFollowsTheLag`, `TestANodeWithoutClientsTakesSilenceForHarm` and `TestSlowConfirmsDoNotRaiseTheLeastRate`.
+
+## Cost
+
+A drain or a repair takes longer while any node that serves clients lags by over 100 ms, also if moves are not the cause.

@@ -101,13 +101,13 @@ func TestFewerCellsRetireTheRestAndMoreTakeThemBack(t *testing.T) {
 	f.wantAll([]Node{cells[0], cells[2]}, "bare", Node.IsBare)
 	q := f.declare("q", 1, cells[2].ID, 3)
 	for _, cell := range cells {
-		f.ok(FinishDrain{cell.ID})
+		f.ok(FinishDrain{Node: cell.ID})
 	}
 	if selected, _ := f.Nodes.Select(named("n2")); len(selected) != 3 || f.node(cells[2].ID).Replaced {
 		t.Errorf("a stop of the machine would be judged without a cell that still votes: %+v", selected)
 	}
 	f.ok(DeleteQueue{Group: q.Group})
-	f.ok(FinishDrain{cells[2].ID})
+	f.ok(FinishDrain{Node: cells[2].ID})
 	f.wantAll(cells[2:], "retired", func(n Node) bool { return n.Replaced && n.Departing() })
 	f.joinWithCells(nodeOf(2), 3)
 	f.wantAll(cells[1:], "in use", func(n Node) bool { return n.Open() && !n.IsBare() })
@@ -134,7 +134,7 @@ func TestAnOperatorRetiresAndAdmitsWholeMachines(t *testing.T) {
 	if r := f.ok(Drain{Selection: named("n2")}); !slices.Equal(r.Nodes, []string{"n2"}) {
 		t.Errorf("it names %v", r.Nodes)
 	}
-	f.ok(FinishDrain{2})
+	f.ok(FinishDrain{Node: 2})
 	f.wantAll(cells, "draining", func(n Node) bool { return n.State == Draining })
 	f.ok(DeleteQueue{Group: q.Group})
 	f.remove(2)

@@ -10,7 +10,7 @@ func (f fixture) remove(id ident.Node) {
 	f.t.Helper()
 	name := named(f.node(id).Name)
 	f.ok(Drain{Selection: name})
-	f.ok(FinishDrain{id})
+	f.ok(FinishDrain{Node: id})
 	f.ok(Remove{Selection: name})
 }
 

@@ -90,11 +90,11 @@ func TestRetirement(t *testing.T) {
 	f.ok(Place{Placements: []Placement{{Group: q.Group, Generation: 1, Desired: []ident.Node{2, 3, 4}}}}) // stale
 	f.ok(Place{Placements: []Placement{{Group: q.Group, Generation: 2, Desired: []ident.Node{1, 3, 4}}}})
 	f.ok(Settle{[]Settlement{{Group: q.Group, Generation: 2}}}) // stale
-	if got := f.Queues.Record(q.Group); got.Generation != 3 || !slices.Equal(got.Leaving, []ident.Node{2, 5}) || f.ok(FinishDrain{2}).Changed {
+	if got := f.Queues.Record(q.Group); got.Generation != 3 || !slices.Equal(got.Leaving, []ident.Node{2, 5}) || f.ok(FinishDrain{Node: 2}).Changed {
 		t.Fatalf("%+v", got)
 	}
 	f.ok(Settle{[]Settlement{{Group: q.Group, Generation: 3}}})
-	if !f.ok(FinishDrain{2}).Changed || f.ok(Place{Placements: []Placement{{Group: q.Group, Generation: 3, Desired: []ident.Node{2, 3, 4}}}}).Changed {
+	if !f.ok(FinishDrain{Node: 2}).Changed || f.ok(Place{Placements: []Placement{{Group: q.Group, Generation: 3, Desired: []ident.Node{2, 3, 4}}}}).Changed {
 		t.Error("a vacated node must become drained, and then take nothing")
 	}
 
@@ -236,7 +236,7 @@ func randomCommand(r *rand.Rand, s *State) Command {
 		PutPolicy{Policy: Policy{VHost: vhost, Name: name(), Pattern: name(), Definition: amqp.Table{"alternate-exchange": name()}}},
 		DeletePolicy{VHost: vhost, Name: name()}, sweep(s, vhost), Import{Definitions: *s.Definitions(true)},
 		Drain{sel, r.IntN(2) == 0, "x"}, Undrain{sel, "x"}, Remove{sel, "x"}, SetMaintenance{sel, r.IntN(2) == 0, "x"}, SetMoves{Paused: new(r.IntN(2) == 0)},
-		Join{Node: disk}, SetHealth{Node: id(), Down: r.IntN(2) == 0, Lost: true}, FinishDrain{id()},
+		Join{Node: disk}, SetHealth{Node: id(), Down: r.IntN(2) == 0, Lost: true}, FinishDrain{Node: id()},
 		Place{Placements: []Placement{{Group: q.Group, Generation: q.Generation, Desired: []ident.Node{id(), id()}}}},
 		Settle{[]Settlement{{Group: q.Group, Generation: q.Generation}}}, Forestall{Queue: Name{"/", "q"}},
 	}

@@ -96,7 +96,7 @@ func (f *files) link(n Name, held Set, aside string) error {
 		}
 		held = held.Minus(Set{f.file(held[0].From)})
 	}
-	return errors.Join(f.fs.SyncDir(dir), f.fs.SyncDir(aside))
+	return errors.Join(f.fs.syncDirs(dir), f.fs.SyncDir(aside))
 }
 
 // Archive reads the cold files of a stopped node, or of a directory that was set

@@ -44,6 +44,8 @@ func (b *batch) write() {
 	m.atOnce = b.spillBytes > 0 && st.class == sched.Relief || st.lane != nil && st.options.Scheduler.Idle()
 	for _, j := range b.jobs {
 		j.noteRepairs()
+		// The first failure has been reported by now. A copy that is still filling does better to move to another disk.
+		j.mayStandIn = j.space.isFailing && len(j.space.missing) == 0 && st.options.AllowsStandIns != nil && st.options.AllowsStandIns()
 	}
 	st.loop.Go(func() { b.run(m) }, b.finish)
 }
@@ -54,6 +56,7 @@ func (b *batch) run(m manner) {
 	writers := make([]*fileWriter, len(b.jobs))
 	for i, j := range b.jobs {
 		j.unlinked, j.freeErr = f.freeUnsynced(j.name, j.tidy, j.keep)
+		m.mayStandIn = j.mayStandIn
 		writers[i] = f.newWriter(j.name, m)
 		if j.writeErr = j.checkSealed(); j.writeErr == nil {
 			j.writeErr = writers[i].writeAll(j.chunks, len(b.jobs) > 1)
@@ -66,7 +69,7 @@ func (b *batch) run(m manner) {
 	}
 	var dirErr error
 	if namesChanged {
-		dirErr = f.fs.SyncDir(f.dir)
+		dirErr = f.fs.syncDirs(f.dir)
 	}
 	for i, j := range b.jobs {
 		if j.unlinked {

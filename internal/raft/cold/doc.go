@@ -32,7 +32,8 @@
 //
 //	block  data:4092 checksum:4
 //
-// A file with no live block is unlinked, and holes are punched in the others.
+// A file with no live block is unlinked, and holes are punched in the others. One that
+// cannot be opened any more gets a stand-in (standin.go).
 //
 // A Store is used only from its loop. It does all its disk work off the loop.
 package cold

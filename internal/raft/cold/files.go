@@ -50,7 +50,7 @@ func (c chunk) extent() Extent {
 // files maps the addresses of spaces to files. Its methods block, and are safe for
 // concurrent use, but only one at a time may change a given space.
 type files struct {
-	fs  disk.FS
+	fs  *standInFS
 	dir string
 	// span is how many addresses a file covers.
 	span uint64
@@ -111,6 +111,8 @@ type manner struct {
 	atOnce bool
 	// uncached takes the files out of the kernel's cache afterwards.
 	uncached bool
+	// mayStandIn gives a file that cannot be opened a stand-in.
+	mayStandIn bool
 }
 
 // write makes some chunks durable, with one sync for each file.
@@ -118,7 +120,7 @@ func (f *files) write(n Name, chunks []chunk, m manner) error {
 	w := f.newWriter(n, m)
 	err := errors.Join(w.writeAll(chunks, false), w.syncAndClose())
 	if w.created {
-		err = errors.Join(err, f.fs.SyncDir(f.dir))
+		err = errors.Join(err, f.fs.syncDirs(f.dir))
 	}
 	if err != nil {
 		f.namesDurable.Store(false)
@@ -141,7 +143,7 @@ func (f *files) prepareDirectory() error {
 	}
 	err := f.fs.Mkdir(f.dir)
 	if err == nil || errors.Is(err, fs.ErrExist) {
-		err = errors.Join(f.fs.SyncDir(path.Dir(f.dir)), f.fs.SyncDir(f.dir))
+		err = errors.Join(f.fs.SyncDir(path.Dir(f.dir)), f.fs.syncDirs(f.dir))
 	}
 	f.namesDurable.Store(err == nil)
 	return err
@@ -224,6 +226,9 @@ func (w *fileWriter) openOrCreate(address uint64) (disk.File, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		w.created = true
 		file, err = w.fs.Create(name)
+	} else if w.mayStandIn && disk.IsFailure(err) {
+		w.created = true
+		file, err = w.fs.createStandIn(name)
 	}
 	if err == nil {
 		w.open = append(w.open, openFile{file, from, name})
@@ -341,7 +346,7 @@ func (f *files) readFile(n Name, address uint64, buffer []byte, o origin, r *rea
 func (f *files) free(n Name, within, keep Set) error {
 	unlinked, err := f.freeUnsynced(n, within, keep)
 	if unlinked {
-		err = errors.Join(err, unlessAbsent(f.fs.SyncDir(f.dir)))
+		err = errors.Join(err, unlessAbsent(f.fs.syncDirs(f.dir)))
 	}
 	return err
 }

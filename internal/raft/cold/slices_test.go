@@ -24,7 +24,7 @@ type watchedFile struct {
 }
 
 func (d *watchedDisk) files() *files {
-	return &files{fs: d, dir: "cold", span: defaultFileBlocks * BlockBytes}
+	return &files{fs: newStandInFS(d), dir: "cold", span: defaultFileBlocks * BlockBytes}
 }
 
 func (d *watchedDisk) Create(name string) (disk.File, error) {

@@ -139,3 +139,21 @@ func TestADrainLeavesATargetThatStoresNothingHoweverFastItFetches(t *testing.T) 
 		t.Fatalf("the leaver is %s, and the target has a copy: %v", s.State, target.hasCopy(q.Group))
 	}
 }
+
+func TestAColdFileThatCannotBeOpenedIsRepairedUnderAnotherName(t *testing.T) {
+	r := newRig(t, 1, 3, withSmallFiles)
+	q, bodies := r.coldBacklog(7)
+	for i, n := range r.nodes {
+		rotInode(n, r.coldFiles(n)[2*i+1])
+	}
+	r.expectAll(r.nodes[0], q, bodies)
+
+	alone := r.leaderOf(q.Group)
+	r.await("the repairs", func() bool { return alone.DamagedCopies() == 0 })
+	r.crash(alone)
+	r.start(alone)
+	r.RunFor(2 * time.Minute)
+	if s := r.statusOf(r.nodes[0], alone); s.ScrubbedAt.IsZero() || alone.Disk.Faults() > 0 || alone.Cold.Stats().RepairedBytes > 0 {
+		t.Errorf("after a power cut it has had %d faults, and repaired %d bytes again: %+v", alone.Disk.Faults(), alone.Cold.Stats().RepairedBytes, s)
+	}
+}

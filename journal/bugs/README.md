@@ -45,6 +45,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [polled-queue-expires-behind-a-suspect](polled-queue-expires-behind-a-suspect.md) | A queue expired while a worker polled it |
 | [partition-expires-a-queue-in-use](partition-expires-a-queue-in-use.md) | A partition expired a queue whose declares were being answered |
 | [drain-hides-an-outage-from-expiry](drain-hides-an-outage-from-expiry.md) | An outage in a drain did not put off `x-expires` |
+| [node-without-inodes-moves-copies-for-ever](node-without-inodes-moves-copies-for-ever.md) | A node that was short of inodes kept copies moving for ever |
+| [rotten-inode-is-never-repaired](rotten-inode-is-never-repaired.md) | A cold file that could not be opened was never repaired, and could stop its queue |
 | [idle-neighbour-ends-a-ttl-early](idle-neighbour-ends-a-ttl-early.md) | A TTL ended early, because another idle queue set the shelf's clock |
 | [large-message-skips-readable-headers](large-message-skips-readable-headers.md) | A message of over 256 KiB was sent with headers that its reader's library cannot read |
 | [restart-sets-purged-messages-aside](restart-sets-purged-messages-aside.md) | A restart set the files of purged queues aside, and a drain then left them on the disk |

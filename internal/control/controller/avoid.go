@@ -9,7 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/reconcile"
 )
 
-// The planner sends no copy to a node that is sick, or mute, or has stalled a move, while another will do. It goes on avoiding that
+// The planner sends no copy to a node that is sick, or mute, or has stalled a move or refused writes, while another will do. It goes on avoiding that
 // node until all moves have ended. So a drain gives up each target at most once, however often the node's health changes.
 
 // avoidance is how long a node is avoided after it has stalled a move. Only another move can show that it has recovered.
@@ -23,6 +23,8 @@ type avoided struct {
 	isOn   bool
 	until  time.Duration // at the earliest
 	stalls int
+	// hasRefused says that its disk has refused writes since the last review. That ends when its copies have gone, and would begin again if they came back.
+	hasRefused bool
 	// hasNothing says that it cannot have fetched any part of the copies that are on their way to it.
 	hasNothing bool
 }
@@ -53,7 +55,8 @@ func (p *planner) reviewAvoided() (changed bool) {
 	now := p.loop.Now()
 	for _, record := range p.state.Nodes.All() {
 		n := p.roster.nodes[record.ID]
-		if n.vitals.FetchIsStuck && !n.Down {
+		if (n.vitals.FetchIsStuck || n.avoided.hasRefused) && !n.Down {
+			n.avoided.hasRefused = false
 			p.roster.noteStall(n.ID)
 		}
 		a := &n.avoided

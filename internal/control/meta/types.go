@@ -401,6 +401,8 @@ type Vitals struct {
 	Pinned version.Number
 	// Empty says that it has no copy, and has expunged the erased ones from its log.
 	Empty bool
+	// Refuses says that its disk refuses writes although it reports room, as without inodes. It needs version.Seventh.
+	Refuses bool `cbor:",omitempty"`
 	// CannotErase says that it has no copy, and gets nowhere with expunging them. It needs version.Seventh.
 	CannotErase bool `cbor:",omitempty"`
 	// Rejoining says that some of its copies cannot be counted on yet, after a restart.

@@ -90,6 +90,10 @@ func (d disks) HasSeveralVHosts() bool {
 // checkDisk runs every tidyPeriod.
 func (c *Core) checkDisk() {
 	full := c.DiskFull()
+	if refuses := c.Log.Shortage() != ""; refuses != c.wasRefusing {
+		c.wasRefusing = refuses
+		c.Feed.VitalsChanged()
+	}
 	if full != c.wasFull {
 		c.wasFull = full
 		c.Steward.Review() // A full node hands over what it leads.

@@ -148,12 +148,12 @@ func TestAColdFileThatCannotBeOpenedIsRepairedUnderAnotherName(t *testing.T) {
 	}
 	r.expectAll(r.nodes[0], q, bodies)
 
-	alone := r.leaderOf(q.Group)
-	r.await("the repairs", func() bool { return alone.DamagedCopies() == 0 })
+	alone := r.nodes[1]
+	r.await("the repair", func() bool { return alone.Cold.Stats().RepairedBytes > 0 && alone.DamagedCopies() == 0 })
 	r.crash(alone)
 	r.start(alone)
 	r.RunFor(2 * time.Minute)
 	if s := r.statusOf(r.nodes[0], alone); s.ScrubbedAt.IsZero() || alone.Disk.Faults() > 0 || alone.Cold.Stats().RepairedBytes > 0 {
-		t.Errorf("after a power cut it has had %d faults, and repaired %d bytes again: %+v", alone.Disk.Faults(), alone.Cold.Stats().RepairedBytes, s)
+		t.Errorf("after a power cut it has had %d faults, and repaired %d bytes again", alone.Disk.Faults(), alone.Cold.Stats().RepairedBytes)
 	}
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/disk/memdisk"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/raft/cold"
 	"github.com/drover-mq/drover/internal/raft/wal"
 )
 
@@ -38,4 +40,39 @@ func TestADrainGivesUpATargetThatHasNoInodes(t *testing.T) {
 			r.Errorf("the leaver is %v, and %v says %q", self.State, short.Nodes, others[0].Log.Shortage())
 		}
 	})
+}
+
+func TestANodeThatRanOutOfInodesIsGivenCopiesEverMoreRarely(t *testing.T) {
+	const inodes = 4
+	r := newRig(t, 1, 3, withoutShelves)
+	here := r.nodes[0]
+	for i := range 40 {
+		r.client(here, r.declare(here, fmt.Sprint("q", i))).publish(strings.Repeat("x", 160<<10))
+	}
+	r.RunFor(time.Minute)
+	short := &machine{name: "n3", disk: memdisk.New()}
+	r.nodes = append(r.nodes, short)
+	r.start(short)
+	files := map[string]bool{}
+	short.disk.Intercept(func(op memdisk.Op, name string) error {
+		switch {
+		case op == memdisk.OpRemove:
+			delete(files, name)
+		case op == memdisk.OpCreate && len(files) >= inodes:
+			return syscall.ENOSPC
+		case op == memdisk.OpCreate && strings.HasPrefix(name, cold.Directory):
+			files[name] = true
+		}
+		return nil
+	})
+	alarms, wasFull := 0, false
+	r.every(tidyPeriod, func() {
+		if short.DiskFull() && !wasFull && short.Raft.Copies() > 1 {
+			alarms++
+		}
+		wasFull = short.DiskFull()
+	})
+	if r.RunFor(5 * time.Minute); alarms == 0 || alarms > 6 {
+		t.Errorf("in five minutes it was filled %d times", alarms)
+	}
 }

@@ -175,3 +175,13 @@ func TestASecondRepublishStoresNoUnflaggedCopy(t *testing.T) {
 	c.send("", "orders", "new")
 	wantEqual(t, "the flag of a new message", c.take("orders").Redelivered, false)
 }
+
+func TestRepublishBringsLettersToAVHostThatHasNoQuarantineYet(t *testing.T) {
+	t.Parallel()
+	url := startCluster(t, 1).node(0).AMQPURL()
+	line, err := json.Marshal(salvage.Message{VHost: "/", Queue: meta.QuarantineQueue, DiedIn: "jobs", Header: wire.Properties{}.Encode(), Body: []byte("poison")})
+	must(t, err)
+	_, err = salvage.Republish(t.Context(), bytes.NewReader(line), 0, salvage.Destination{URL: url})
+	must(t, err)
+	dial(t, url).expect(meta.QuarantineQueue, "poison")
+}

@@ -1,7 +1,10 @@
 package interop
 
 import (
+	"encoding/json"
+	"errors"
 	"os/exec"
+	"strings"
 	"testing"
 
 	amqp "github.com/rabbitmq/amqp091-go"
@@ -76,4 +79,33 @@ func TestABackupHasALastingQueueThatTheServerHasNamed(t *testing.T) {
 	restored := dial(t, to.node(0).AMQPURL())
 	restored.send("amq.fanout", "", "later")
 	restored.expect(q.Name, "saved", "later")
+}
+
+func TestARestoreDoesNotDoubleTheLettersOfAQueueThatIsStillClosed(t *testing.T) {
+	t.Parallel()
+	from, to, place := startLoneDrover(t), startLoneDrover(t), t.TempDir()
+	old := dial(t, from.urls[0])
+	old.queue("full", table{"x-max-length": 1, "x-overflow": "reject-publish"})
+	old.send("", "full", "first")
+	old.queue("jobs", table{"x-dead-letter-exchange": "", "x-dead-letter-routing-key": "full"})
+	old.send("", "jobs", "letter")
+	d, _, err := old.Get("jobs", false)
+	must(t, errors.Join(err, d.Reject(false), errorOf(old.QueueDelete("jobs", false, false, false))))
+	messagesOfNextBackup := func() int {
+		var report struct{ Messages int }
+		out, err := exec.CommandContext(t.Context(), binary, "backup", place, "--json", "--url", string(from.api)).Output()
+		must(t, errors.Join(err, json.Unmarshal(out, &report)))
+		return report.Messages
+	}
+	wantEqual(t, "at first", messagesOfNextBackup(), 2)
+	from.exits(t, 0, "restore", place, "--vhost", "/", "--if-not-empty=skip")
+	wantEqual(t, "after a restore that skips queues with messages", messagesOfNextBackup(), 2)
+
+	// Asked for it by name, it makes the queue that stands in for the closed one. The next backup has both under one name.
+	var closed struct{ Items []struct{ Name string } }
+	from.api.do(t, "GET /api/queues?name=amq.ended.&page=1", "", &closed)
+	from.exits(t, 0, "restore", place, "--queue", strings.TrimPrefix(closed.Items[0].Name, "amq."), "--if-not-empty=append")
+	wantEqual(t, "after one that appends", messagesOfNextBackup(), 3)
+	to.exits(t, 0, "restore", place, "--patience", "10s")
+	dial(t, to.urls[0]).expect("full", "first", "letter", "letter")
 }

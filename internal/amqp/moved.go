@@ -15,6 +15,7 @@ const (
 	// As a capability it says that a broker knows both.
 	EnvelopeField = "x-drover-envelope"
 	// MoveField is a boolean argument of basic.consume. Nothing that the channel gives back has then had a delivery attempt.
+	// In a passive declare of the quarantine, it has that made if need be.
 	MoveField = "x-drover-move"
 	// AsStoredField is a boolean argument of basic.consume, by which an administrator's envelopes have the hidden headers.
 	AsStoredField = "x-drover-as-stored"

@@ -22,6 +22,17 @@ func (c *Conn) isOlderTool(h amqp.Header) bool {
 	return (c.administers || c.impersonates) && (h.HasField(amqp.MoveField) || h.HasField(restoreHeader))
 }
 
+// declareQuarantine lets a tool bring letters to a vhost that has had none of its own. No definitions make that queue.
+func (t *topology) declareQuarantine(done answer[QueueInfo]) {
+	if c := t.conn; !c.administers && !c.impersonates {
+		t.declarePassive(meta.QuarantineQueue, done)
+		return
+	}
+	t.b.node.Metadata.Do(meta.DeclareQueue{VHost: t.conn.vhost, Name: meta.QuarantineQueue, Durable: true}, func(meta.Result, error) {
+		t.declarePassive(meta.QuarantineQueue, done) // It tells of a failure.
+	})
+}
+
 // acceptEnvelope takes the message out of an envelope.
 func (a *acceptor) acceptEnvelope(envelope amqp.Message) (publisher.Message, *amqp.Error) {
 	exchange, key, header, body := envelope.Parts()

@@ -17,6 +17,7 @@ import (
 
 const (
 	standInExpires = time.Minute
+	standInPrefix  = "ended."
 	nameBytesMax   = 255
 )
 
@@ -61,9 +62,35 @@ func (q *tracked) standIn() error {
 	if state.Count(queue.Queued) == 0 {
 		args["x-expires"] = standInExpires.Milliseconds()
 	}
-	name := strings.TrimPrefix(closedName(q.Group, q.Name.Name), "amq.")
-	q.Name.Name = strings.ToValidUTF8(name[:min(len(name), nameBytesMax)], "")
+	q.Name.Name = standInName(closedName(q.Group, q.Name.Name))
 	q.saved.Name = q.Name
 	q.Definition, err = json.Marshal(map[string]any{"vhost": q.Name.VHost, "name": q.Name.Name, "durable": true, "arguments": args})
 	return err
+}
+
+// separateNamesakes is for a backup with a closed queue, and with the queue that an earlier restore has made in its place.
+// Both were saved under one name, and each needs a queue of its own. The later one gets its group's number too.
+func (d *definitions) separateNamesakes(queues []*savedQueue) error {
+	defined, isTaken := d.byIdentity("queues"), map[meta.Name]bool{}
+	for _, q := range where(queues, func(q *savedQueue) bool { return strings.HasPrefix(q.Name.Name, standInPrefix) }) {
+		definition := defined[identity{VHost: q.Name.VHost, Name: q.Name.Name}]
+		if !isTaken[q.Name] || definition == nil {
+			isTaken[q.Name] = true
+			continue
+		}
+		var fields map[string]any
+		if err := json.Unmarshal(definition, &fields); err != nil {
+			return err
+		}
+		q.Name.Name = standInName(meta.ClosedName(q.Group, strings.TrimPrefix(q.Name.Name, standInPrefix)))
+		fields["name"] = q.Name.Name
+		text, _ := json.Marshal(fields) // It was JSON before.
+		d.lists["queues"] = append(d.lists["queues"], item{identity{VHost: q.Name.VHost, Name: q.Name.Name}, text})
+	}
+	return nil
+}
+
+func standInName(closed string) string {
+	name := strings.TrimPrefix(closed, "amq.")
+	return strings.ToValidUTF8(name[:min(len(name), nameBytesMax)], "")
 }

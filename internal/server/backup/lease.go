@@ -72,6 +72,9 @@ func (t *taking) end(ctx context.Context, s *Summary) error {
 	if s.checkObjects(objects); s.State == Damaged {
 		return fmt.Errorf("%s, perhaps because backups were deleted meanwhile", s.Damage)
 	}
+	if s.FailedVerify {
+		return errors.New("a verification has meanwhile found damage in a file that it reuses. Make another")
+	}
 	if !has(summaries, s.objectName(".json")) {
 		return fmt.Errorf("the store has accepted %s, and does not list it", summaryName(s.ID))
 	}

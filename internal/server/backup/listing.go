@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"math"
 	"slices"
@@ -89,7 +87,7 @@ func (r *Repository) readSummary(ctx context.Context, s *Summary, listedBytes in
 	const growthMax = 1 << 20 // A running backup of v0.4.0 may have replaced it since the listing.
 	id, name := s.ID, s.objectName(".json")
 	text, err := r.store.Get(ctx, summaryPath(name), 0, listedBytes+growthMax)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !isLost(err) {
 		return err
 	}
 	var file summaryFile
@@ -103,7 +101,7 @@ func (r *Repository) readSummary(ctx context.Context, s *Summary, listedBytes in
 }
 
 func (s *Summary) checkObjects(found map[string]int64) {
-	s.hasLease, s.FailedVerify = has(found, leaseName(s.ID)), has(found, damageMarkName(s.ID))
+	s.hasLease, s.FailedVerify = has(found, leaseName(s.ID)), s.needsMarked(found)
 	for _, name := range slices.Sorted(maps.Keys(s.Objects)) {
 		if size, exists := found[name]; !s.isRunning() && (!exists || size != s.Objects[name]) {
 			s.State, s.Damage = Damaged, dataName(name)+" is missing, or has the wrong size"

@@ -65,6 +65,8 @@ func (r *Repository) readChunk(ctx context.Context, c chunk) ([]byte, error) {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, dataName(c.Pack))
+	case isLost(err):
+		return nil, fmt.Errorf("%w: %s cannot be read at byte %d: %v", ErrDamaged, dataName(c.Pack), c.Offset, err)
 	case err != nil:
 		return nil, err
 	case r.cipher != nil:

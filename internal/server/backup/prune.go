@@ -112,7 +112,7 @@ func (d *Deletion) garbage(objects map[string]int64, buried map[string]bool, sta
 	for _, name := range slices.Sorted(maps.Keys(objects)) {
 		switch id, _ := ownerOf(name); {
 		case !buried[id] || name == tombstoneName(id):
-		case has(needed, name):
+		case has(needed, markedObject(name)):
 			isStillUsed[id] = true
 		default:
 			garbage, d.FreedBytes = append(garbage, dataName(name)), d.FreedBytes+objects[name]

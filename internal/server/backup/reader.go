@@ -32,6 +32,10 @@ type reader struct {
 	// unreadable counts the messages that were passed over, and damage says why. err is a failure of the store.
 	unreadable  int
 	damage, err error
+	// lost has the damage of each chunk, by its place, as far as that is known. Such a chunk is not read again.
+	// hasNewDamage says that some of it was not known at the start.
+	lost         map[int]error
+	hasNewDamage bool
 }
 
 // loaded is the outcome of reading the chunk at some place of a saved queue.
@@ -47,7 +51,7 @@ func (j *Job) newReader(ctx context.Context, saved *savedQueue) (*reader, error)
 		return nil, fmt.Errorf("this release cannot read the backup of queue %q: %w", saved.Name.Name, err)
 	}
 	cache, err := simplelru.NewLRU[int, *loaded](chunksCached, nil)
-	return &reader{job: j, ctx: ctx, saved: saved, state: state, progress: saved.arrivals.progressOf(state), cache: cache}, err
+	return &reader{job: j, ctx: ctx, saved: saved, state: state, progress: saved.arrivals.progressOf(state), cache: cache, lost: map[int]error{}}, err
 }
 
 // count says how many messages of a part there are to restore.
@@ -116,12 +120,16 @@ func (r *reader) read(p cold.Piece) (data []byte) {
 }
 
 func (r *reader) load(place int) []byte {
+	if damage := r.lost[place]; damage != nil {
+		r.damage = cmp.Or(r.damage, damage)
+		return nil
+	}
 	if !r.cache.Contains(place) {
 		r.readAhead(place)
 	}
 	l, _ := r.cache.Get(place)
 	if errors.Is(l.err, ErrDamaged) {
-		r.damage = cmp.Or(r.damage, l.err)
+		r.damage, r.lost[place], r.hasNewDamage = cmp.Or(r.damage, l.err), l.err, true
 	} else {
 		r.err = l.err
 	}
@@ -167,19 +175,15 @@ func (l *gapList) sorted() []Gap {
 // Verify reads every message of a backup, as a restore would. It needs no cluster. Damage is no error: the report says Damaged.
 // visit, unless it is nil, is given each queue's messages in order, from several goroutines.
 func (j *Job) Verify(ctx context.Context, s *Summary, visit func(meta.Name, queue.Exported)) (*Report, error) {
-	report, err := j.verify(ctx, s, visit)
-	// The mark keeps a prune from counting on the backup. Its failure is ignored, since a verifier may only be allowed to read.
-	switch store, mark := j.Repository.store, dataName(damageMarkName(s.ID)); {
-	case err != nil:
-	case report.State == Damaged && s.State != Damaged && !s.FailedVerify:
-		_ = store.Put(ctx, mark, nil)
-	case report.State != Damaged && s.FailedVerify:
-		report.FailedVerify = store.Delete(ctx, mark) != nil
+	chunks := &damagedChunks{byPack: map[string][]chunk{}}
+	report, err := j.verify(ctx, s, visit, chunks)
+	if err == nil && s.State != Unfinished {
+		report.FailedVerify, err = j.Repository.updateMarks(ctx, s, report.State == Damaged, chunks.byPack)
 	}
 	return report, err
 }
 
-func (j *Job) verify(ctx context.Context, s *Summary, visit func(meta.Name, queue.Exported)) (*Report, error) {
+func (j *Job) verify(ctx context.Context, s *Summary, visit func(meta.Name, queue.Exported), chunks *damagedChunks) (*Report, error) {
 	report := &Report{Summary: *s}
 	if s.State == Unfinished {
 		return report, nil
@@ -209,6 +213,7 @@ func (j *Job) verify(ctx context.Context, s *Summary, visit func(meta.Name, queu
 		}
 		if j.Progress.Queues.Add(1); r.damage != nil {
 			damaged.add(r.gap())
+			chunks.add(r)
 		}
 		return r.err
 	})

@@ -59,8 +59,7 @@ func (r *restoring) recall(ctx context.Context) (begun map[uint64]bool, _ error)
 		r.plan(t, r.past[t.saved.Group], resumed)
 		t.isAdmitted = t.isAdmitted || isUnderWay[t.digest()]
 		if hasNoRecord := t.exists() && r.past[t.saved.Group].group != t.Group; hasNoRecord && !t.isSettled && t.had() > 0 {
-			r.passOver(t, "a restore of which there is no record has begun on it, so it is not known which messages it lacks. "+
-				"Restore it alone with --queue, --again and --if-not-empty=append, which repeats those that it has")
+			r.passOver(t, "a restore of which there is no record has begun on it, so it is not known which messages it lacks. "+startOverAdvice)
 		}
 	}
 	return begun, nil
@@ -83,7 +82,7 @@ func (r *restoring) plan(t *target, past pastFill, resumed *meta.RestoreRun) {
 	t.isAgain = t.isAgain || isResumed
 	switch {
 	case startsOver, r.Again && (lossy && !r.AcceptLoss || past.Expired && !isFilled):
-		t.disregard(max(t.receipts[queue.Queued].Round.Term, t.receipts[queue.Leaving].Round.Term))
+		t.startOver()
 	case lossy && !r.AcceptLoss:
 		r.passOver(t, "it was restored with --accept-loss before. Add that to go on, or --again to start over")
 	case isFilled && !lossy && !past.Holds && isSameQueue && t.isRecovered && t.had() < t.saved.Messages:
@@ -98,6 +97,10 @@ func (r *restoring) plan(t *target, past pastFill, resumed *meta.RestoreRun) {
 	default:
 		t.isAdmitted = isSameQueue || t.had() > 0
 	}
+}
+
+func (t *target) startOver() {
+	t.disregard(max(t.receipts[queue.Queued].Round.Term, t.receipts[queue.Leaving].Round.Term))
 }
 
 func (r *restoring) passOver(t *target, reason string) {

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"maps"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/frontend/courier"
@@ -12,8 +13,8 @@ import (
 // A restore sends each part of a saved queue as the dead letters of a source of its own. The queue takes only the next
 // number of a round, and keeps a receipt in its replicated state. That receipt says where a repeat goes on.
 //
-// A round's Count is how many messages of the part came before it. Its Term only has to grow. It is odd if
-// messages that cannot be read are passed over, since positions then count only the others.
+// A round's Count is how many messages of the part came before it. Its Term only has to grow. lossy.go says
+// what it means if messages that cannot be read are passed over.
 
 // A request takes no more messages once it has reached one of these.
 const (
@@ -32,7 +33,6 @@ func (r *restoring) sourceOf(t *target, p queue.Part) ident.Group {
 }
 
 func position(r queue.Receipt) uint64 { return r.Round.Count + r.Taken }
-func isLossy(r queue.Receipt) bool    { return r.Round.Term%2 == 1 }
 
 // refill sends one part of a saved queue.
 type refill struct {
@@ -42,6 +42,8 @@ type refill struct {
 	round  queue.Round
 	// next is the position of the first message that the queue is not known to have.
 	next uint64
+	// exact is the position that a round without loss had reached before this run.
+	exact uint64
 	// passesLimit says that the saved queue had these messages under the same limit.
 	passesLimit bool
 	// keepsAll says that the queue is another than the saved one, and lacks its route for dead letters.
@@ -78,6 +80,9 @@ func (r *restoring) restorePart(ctx context.Context, t *target, p queue.Part) er
 		return nil
 	}
 	saved, err := r.newReader(ctx, t.saved)
+	if err == nil {
+		maps.Copy(saved.lost, t.lost)
+	}
 	switch {
 	case err != nil:
 	case !t.exists() && !r.DryRun:
@@ -127,27 +132,26 @@ func (r *restoring) refillOf(t *target, p queue.Part, saved *reader) *refill {
 	f := &refill{restoring: r, target: t, part: p, round: receipt.Round, next: position(receipt)}
 	f.passesLimit = t.limits == limitsOf(saved.state) && t.messages <= t.had()
 	f.keepsAll = r.Into != "" && t.savedOutlet != nil && (t.outlet == nil || *t.outlet != *t.savedOutlet)
-	if receipt.Round.Term == 0 || receipt.Refused || isLossy(receipt) != r.AcceptLoss {
-		f.beginRound()
+	if !isLossy(receipt) {
+		f.exact = f.next
+	}
+	if receipt.Round.Term == 0 || receipt.Refused || lossOf(receipt) != t.loss() {
+		f.round = queue.Round{Term: termAfter(max(f.round.Term, t.staleTerm), t.loss()), Count: f.next}
 	}
 	r.earlier.Add(int64(f.next))
 	t.refills[p] = f
 	return f
 }
 
-func (f *refill) beginRound() {
-	term := max(f.round.Term, f.target.staleTerm)/2*2 + 2
-	if f.AcceptLoss {
-		term++
-	}
-	f.round = queue.Round{Term: term, Count: f.next}
-}
-
 func (f *refill) sendUntil(ctx context.Context, saved *reader, isEnd func(queue.Exported) bool) error {
 	var batch []queue.Exported
 	bytes, skip := 0, f.next
 	for m := range saved.messages(f.part, f.target.unixMillis) {
-		if saved.damage != nil && !f.AcceptLoss || isEnd(m) {
+		if saved.damage != nil && skip > 0 && f.next-skip < f.exact {
+			f.fail(f.target, fmt.Sprintf("the backup is now %v, before the place that an earlier run has reached. Mend it and repeat, or give the restore up. %s", saved.damage, startOverAdvice))
+			return nil
+		}
+		if saved.hasNewDamage || isEnd(m) {
 			break
 		}
 		if skip > 0 {
@@ -175,10 +179,10 @@ func (f *refill) sendUntil(ctx context.Context, saved *reader, isEnd func(queue.
 	err := f.send(ctx, batch)
 	switch {
 	case saved.damage == nil:
-	case f.AcceptLoss:
+	case f.AcceptLoss && !saved.hasNewDamage:
 		f.gaps.add(saved.gap())
 	default:
-		f.fail(f.target, fmt.Sprintf("it stopped after %d messages, since the backup is %v. Add --accept-loss to pass over what cannot be read", f.next, saved.damage))
+		f.fail(f.target, fmt.Sprintf("it stopped after %d messages, since the backup is %v. Repeat it with --accept-loss to pass over what cannot be read", f.next, saved.damage))
 	}
 	return err
 }

@@ -11,7 +11,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"time"
 
@@ -97,7 +96,7 @@ type Summary struct {
 	Checkpoint int       `json:"checkpoint,omitempty"`
 	Saved      time.Time `json:"saved,omitzero"`
 
-	// The rest is not stored in a summary. FailedVerify says that its last verification found damage.
+	// The rest is not stored in a summary. FailedVerify says that a verification has found damage in it, or in a pack that it needs.
 	FailedVerify bool `json:"failed_verify,omitempty"`
 	// PassedOver, which Find sets, is a newer backup that is unfinished.
 	PassedOver string `json:"-"`
@@ -230,7 +229,7 @@ func (r *Repository) isReadable(ctx context.Context, s *Summary) (bool, error) {
 		return err == nil, err
 	}
 	sealed, err := r.store.Get(ctx, dataName(s.indexName()), 0, s.Objects[s.indexName()])
-	if errors.Is(err, fs.ErrNotExist) {
+	if isLost(err) {
 		return false, nil
 	}
 	return err == nil && (s.SealedSum == 0 || s.SealedSum == checksum(sealed)), err

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/drover-mq/drover/internal/amqp/policy"
@@ -107,6 +108,10 @@ type target struct {
 	defined queue.Settings
 	// unixMillis is when it became still.
 	unixMillis int64
+	// lost is as in reader, and is filled only under AcceptLoss.
+	lost map[int]error
+	// isStillClosed says that it stands in for a closed queue which the cluster still has.
+	isStillClosed bool
 	// isRecovered says that it has lost entries at some time.
 	isRecovered bool
 	// hasSettings is false while only the definitions have them, as for a queue that was never used. A hold brings them.
@@ -146,6 +151,9 @@ func (j *Job) Restore(ctx context.Context, s *Summary, o RestoreOptions) (*Resto
 		return nil, err
 	}
 	if existing.begun, err = r.recall(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.findDamage(ctx, s); err != nil {
 		return nil, err
 	}
 	if err = r.findClientsQueues(ctx, wanted, existing); err != nil {
@@ -189,6 +197,9 @@ func (r *restoring) open(ctx context.Context, s *Summary) (*definitions, error) 
 	d, err := readDefinitions(x.Definitions)
 	if err == nil {
 		d.mendArguments(x.Queues)
+		err = d.separateNamesakes(x.Queues)
+	}
+	if err == nil {
 		r.defined, r.allSaved, r.awaitsRoutes, r.mayLackRoutes = d, x.Queues, x.AwaitsRoutes, x.MayLackRoutes
 		d, err = d.only(r.Selection)
 	}
@@ -227,16 +238,20 @@ func (r *restoring) survey(ctx context.Context) error {
 }
 
 func (r *restoring) locate(ctx context.Context, audit string) error {
-	catalog, err := r.Cluster.Queues(ctx, Query{VHost: r.VHost, Name: cmp.Or(r.Into, r.Queue), Audit: audit})
+	catalog, err := r.Cluster.Queues(ctx, Query{VHost: r.VHost, Name: cmp.Or(r.Into, r.Queue), WithClosed: true, Audit: audit})
 	if err != nil {
 		return err
 	}
 	r.isSameCluster = catalog.Cluster == r.origin
-	byName := map[meta.Name]Queue{}
+	byName, isClosed := map[meta.Name]Queue{}, map[ident.Group]bool{}
 	for _, q := range catalog.Queues {
 		byName[q.Name] = q
+		if r.isSameCluster && isClosedName(q.Name.Name) {
+			isClosed[q.Group] = true
+		}
 	}
 	for _, t := range r.targets {
+		t.isStillClosed = isClosed[t.saved.Group] && strings.HasPrefix(t.name.Name, standInPrefix)
 		if q, exists := byName[t.name]; !exists {
 			t.remote = nil
 		} else if t.remote == nil || t.Group != q.Group {
@@ -308,7 +323,7 @@ func (r *restoring) admit() error {
 			return fmt.Errorf("%w: there is no %v. Declare it first", ErrRefused, t.subject())
 		}
 	}
-	isOccupied := func(t *target) bool { return t.messages > 0 && !t.isAdmitted && !t.isSettled }
+	isOccupied := func(t *target) bool { return (t.messages > 0 || t.isStillClosed) && !t.isAdmitted && !t.isSettled }
 	switch occupied := where(r.targets, isOccupied); {
 	case r.Occupied == Skip:
 		r.targets, r.report.Occupied = slices.DeleteFunc(r.targets, isOccupied), len(occupied)

@@ -116,7 +116,7 @@ func (p Program) listBackups() *cobra.Command {
 		}
 		for _, s := range all {
 			if s.Objects, s.Follows = nil, nil; s.FailedVerify {
-				s.State, s.Damage = backup.Damaged, cmp.Or(s.Damage, "it has failed a verification")
+				s.State, s.Damage = backup.Damaged, cmp.Or(s.Damage, "a verification has found damage in it, or in a file that it needs")
 			}
 		}
 		return o.show(map[string]any{"backups": web.List(all)}, func() {

@@ -146,7 +146,7 @@ func (p *publisher) open(ctx context.Context, vhost, queue string) (err error) {
 		if exchange, delays := strings.CutPrefix(queue, meta.DelayQueuePrefix); delays {
 			return withDelayAdvice(p.channel.LookForExchange(exchange, routing.Delayed), queue)
 		}
-		_, err = p.channel.Look(queue, nil)
+		_, err = p.channel.Look(queue, amqp091.Table{amqp.MoveField: true})
 	}
 	return err
 }

@@ -38,7 +38,7 @@ func NewMessage(topic string, qos byte, payload []byte) (amqp.Message, error) {
 	case len(topic) > TopicBytesMax:
 		return nil, fmt.Errorf("its topic has %d bytes, and may have %d", len(topic), TopicBytesMax)
 	}
-	return amqp.NewMessage(Exchange, strings.Map(swapSeparators, topic), headers[min(qos, 1)], payload), nil
+	return amqp.NewMessage(Exchange, KeyOf(topic), headers[min(qos, 1)], payload), nil
 }
 
 // QoSOf is 1 unless a message was published over MQTT with QoS 0. Drover saves AMQP's messages whatever their delivery mode.
@@ -49,6 +49,9 @@ func QoSOf(m amqp.Message) byte {
 	}
 	return 1
 }
+
+// KeyOf spells a topic, or any part of one, as a routing key has it.
+func KeyOf(topic string) string { return strings.Map(swapSeparators, topic) }
 
 func swapSeparators(r rune) rune {
 	switch r {
@@ -94,7 +97,7 @@ func BindingKey(filter string) (string, error) {
 			return "", errors.New("a wildcard must be a whole level of its filter, and # must be the last")
 		}
 	}
-	return strings.Map(swapSeparators, strings.Join(levels, "/")), nil
+	return KeyOf(strings.Join(levels, "/")), nil
 }
 
 // BindingArguments are those of a subscription's binding.

@@ -173,6 +173,9 @@ func (q *Queue) inspect(s *Session, c *Command) Result {
 		return Result{Code: Contested}
 	}
 	r := Result{Messages: uint64(q.Length()), Consumers: uint64(q.sessions.consumers.count)}
+	if q.isSeventh {
+		r.Buried = uint64(q.Stats().Bytes)
+	}
 	if q.HasExcess() && q.settings.MaxBytes.Set {
 		r.Code = Loading
 	}

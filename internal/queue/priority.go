@@ -16,6 +16,8 @@ type Order struct {
 	MaxPriority, DefaultPriority uint8
 	// Delays says that the queue has no consumers, and passes each message on when its delay is over: see delay.go.
 	Delays bool
+	// IsLevel gives each new message the default. It alone can be set later, and needs seventhFormat.
+	IsLevel bool `cbor:",omitempty"`
 }
 
 // Priority is a message's, if it has one.
@@ -67,7 +69,7 @@ func (b *backlog) enqueue(e *env, m Message, priority Priority) {
 	if b.ranksImplied && priority.Implied != 0 {
 		priority = Priority{Set: true, Value: priority.Implied}
 	}
-	if p := min(priority.Value, o.MaxPriority); priority.Set && p != o.DefaultPriority && !m.HasKey() {
+	if p := min(priority.Value, o.MaxPriority); priority.Set && p != o.DefaultPriority && !m.HasKey() && !o.IsLevel {
 		b.others.push(b.others.open(firstFurtherLine+LineID(p)), m)
 		b.diverted++
 	} else {

@@ -2,9 +2,11 @@ package auth
 
 import (
 	"maps"
+	"math"
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 )
 
 // KeyScopes are the routing keys with which a token's holder may publish in one vhost. They can be written down, to outlast the token.
@@ -71,4 +73,24 @@ func KeysAt(text, exchange string) *Permission {
 		}
 	}
 	return p
+}
+
+// PublisherToken stands for a user's token that is gone. It never lapses, and may only publish: with the keys that a text of KeyScopes
+// allows, or with any if that is empty.
+func PublisherToken(user, text string) *Token {
+	scopes := []string{"write:*/*"}
+	if text == "" {
+		scopes = []string{"write:*/*/*"}
+	}
+	for word := range strings.FieldsSeq(text) {
+		parts := strings.Split(word, "/")
+		if len(parts) == 1 { // TextFor has found no key for this exchange, and no message has an empty one over MQTT.
+			parts = append(parts, "")
+		}
+		for _, key := range parts[1:] {
+			scopes = append(scopes, "write:*/"+parts[0]+"/"+key)
+		}
+	}
+	const never = math.MaxInt32 << 8
+	return NewToken(strings.TrimPrefix(user, TokenUserPrefix), scopes, time.Unix(never, 0), func() bool { return true })
 }

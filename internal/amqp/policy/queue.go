@@ -10,6 +10,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/mqtt"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -30,6 +31,14 @@ type Queue struct {
 }
 
 func (q Queue) String() string { return fmt.Sprintf("queue '%s' in vhost '%s'", q.Name, q.VHost) }
+
+// Names returns those that a policy's pattern may match. A clean session of MQTT also goes by the name that it would have in RabbitMQ.
+func (q Queue) Names() []string {
+	if other, isClean := mqtt.RabbitMQsName(q.Name, q.Args); isClean && q.Exclusive {
+		return []string{q.Name, other}
+	}
+	return []string{q.Name}
+}
 
 // temporary reports whether the queue has one copy, and may go with its node.
 func (q Queue) temporary() bool { return q.Exclusive || !q.Durable && !q.Replicated }
@@ -135,8 +144,10 @@ type Resolved struct {
 	Copies   int   // 1, 3 or 5; temporary queues have 1
 	Local    bool  // the first leader should be the node that the client is connected to
 	Match    Match // without any policy that is gone
-	// hasDoubtfulRoute is for Under.
-	hasDoubtfulRoute bool
+	// IgnoresPriorities says that the queue is to have Order.IsLevel. It needs version.Seventh.
+	IgnoresPriorities bool
+	// These are for Under. isSession says that the queue is a persistent session of MQTT.
+	hasDoubtfulRoute, isSession, hasDefaultLimit bool
 }
 
 // Resolve combines a checked declaration with the policies that it matched.
@@ -145,6 +156,8 @@ func (s *Set) Resolve(q Queue, m Match) Resolved {
 	from := sources{args: q.Args, policy: p.Definition, defaults: s.defaultsOf(q)}
 	r := Resolved{Settings: from.settings(q), Copies: defaultCopies, Match: Match{p.Policy, p.OperatorPolicy, s.named(m.Displaced, false).Name}}
 	r.hasDoubtfulRoute = r.Settings.DeadLetter && s.hasDoubtfulRoute(q, m, p.Definition)
+	r.isSession = q.Durable && !q.Exclusive && mqtt.IsPersistentQueue(q.Name)
+	r.hasDefaultLimit = r.Settings.DeliveryLimit != from.smaller(deliveryLimit)
 	if asked := q.CopiesAsked(); asked > 0 {
 		r.Copies = int(min(asked|1, copiesMax)) // An even number bears no more failures than the odd one below it.
 	}

@@ -141,26 +141,27 @@ func (s *Set) under(literal string) []*Compiled {
 // MatchQueue finds a queue's policies, and says how many steps that may have taken. Nothing but
 // the memory for patterns bounds those, so it must not be called on the loop.
 func (s *Set) MatchQueue(q Queue) (m Match, steps int) {
-	m, steps = s.match(q.Name, func(c *Compiled) bool { return c.reaches(q.Type()) })
+	names := q.Names()
+	m, steps = s.match(names, func(c *Compiled) bool { return c.reaches(q.Type()) })
 	if !s.named(m.Policy, false).isForAnotherType(q) {
 		return m, steps
 	}
-	next, more := s.match(q.Name, func(c *Compiled) bool { return !c.Operator && c.reaches(q.Type()) && !c.isForAnotherType(q) })
+	next, more := s.match(names, func(c *Compiled) bool { return !c.Operator && c.reaches(q.Type()) && !c.isForAnotherType(q) })
 	m.Displaced = next.Policy
 	return m, steps + more
 }
 
 // MatchExchange is MatchQueue for an exchange.
 func (s *Set) MatchExchange(name string) (m Match, steps int) {
-	return s.match(name, func(c *Compiled) bool { return c.reaches(exchange) })
+	return s.match([]string{name}, func(c *Compiled) bool { return c.reaches(exchange) })
 }
 
 func (p Policy) reaches(kind string) bool { return slices.Contains(reach[p.ApplyTo], kind) }
 
-func (s *Set) match(name string, isEligible func(*Compiled) bool) (m Match, steps int) {
+func (s *Set) match(names []string, isEligible func(*Compiled) bool) (m Match, steps int) {
 	var own, operators *Compiled
-	for _, policies := range s.candidates(name) {
-		for _, c := range policies {
+	for _, name := range names {
+		for _, c := range slices.Concat(s.candidates(name)...) {
 			best, bestName := &own, &m.Policy
 			if c.Operator {
 				best, bestName = &operators, &m.OperatorPolicy

@@ -103,5 +103,9 @@ func (r Resolved) Under(v version.Number) Resolved {
 	if v >= version.Fifth && r.hasDoubtfulRoute {
 		r.Settings.KeepUnroutable = true
 	}
+	// A session has no gaps and keeps its order, even if it has taken the type quorum from its vhost.
+	if r.IgnoresPriorities = v >= version.Seventh && r.isSession; r.IgnoresPriorities && r.hasDefaultLimit {
+		r.Settings.DeliveryLimit = queue.Limit{}
+	}
 	return r
 }

@@ -43,7 +43,7 @@ var reasons = [Reasons]struct{ name, text string }{
 	NotSaved:          {"not_saved", "a queue was full or unavailable, or an MQTT connection ended first, so the publish is not known to be saved"},
 	ChannelError:      {"channel_error", "the publish was an error, such as a missing exchange or permission, or it followed one"},
 	Expired:           {"expired", "its TTL ran out"},
-	MaxLen:            {"maxlen", "the queue was over its length limit"},
+	MaxLen:            {"maxlen", "the queue was over its length limit, or it had QoS 0 and its MQTT subscriber was far behind"},
 	Rejected:          {"rejected", "a consumer rejected it without requeue"},
 	DeliveryLimit:     {"delivery_limit", "it was delivered more often than the limit allows"},
 	ConsumerLost:      {"consumer_lost", "its temporary queue lost its consumer"},

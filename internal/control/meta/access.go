@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/rows"
+	"github.com/drover-mq/drover/internal/mqtt"
 )
 
 // User is a login.
@@ -41,13 +42,20 @@ type TopicPermission struct {
 // ClientIDVariable stands for MQTT's client ID in a TopicPermission.
 const ClientIDVariable = "{client_id}"
 
-// Patterns fills in the variables. The client ID is empty but over MQTT.
+// Patterns fills in the variables. The client ID is empty but over MQTT, where a name is spelled as it is in the key of a topic.
 func (p TopicPermission) Patterns(clientID string) Permission {
+	return p.patterns(clientID, clientID != "")
+}
+
+func (p TopicPermission) patterns(clientID string, isForTopics bool) Permission {
 	values := []string{"{username}", p.User, "{vhost}", p.VHost}
 	if clientID != "" {
 		values = append(values, ClientIDVariable, clientID)
 	}
 	for pair := range slices.Chunk(values, 2) {
+		if isForTopics {
+			pair[1] = mqtt.KeyOf(pair[1])
+		}
 		if strings.Contains(p.Read, pair[0]) && auth.HasTopicWildcard(pair[1]) { // It would let a binding reach the keys of others.
 			p.Read = ""
 		}

@@ -451,7 +451,7 @@ func (c ClaimWill) apply(s *State) (Result, *Error) {
 	if isAnothers := w.Sender != c.Sender && orphanOf(s, w.Sender) == nil; isAnothers || orphanOf(s, c.Sender) != nil {
 		return Result{OwedWill: &OwedWill{Sender: w.Sender, IsUnretained: w.RetainsWill}}, nil
 	}
-	if !w.isAllowed(s.rights.current) {
+	if !w.isAllowed(s.rights.current, s.Upgrade.Active) {
 		return Result{Changed: forgetDevice(s, c.Owner), Will: &ClaimedWill{Presence: w.Presence, IsRefused: true}}, nil
 	}
 	if w.RetainsWill { // Only once, lest it replace what its client has retained since.
@@ -465,7 +465,7 @@ func (c ClaimWill) apply(s *State) (Result, *Error) {
 }
 
 // isAllowed reports whether the will's author still exists, and may publish it.
-func (p *Presence) isAllowed(a *Access) bool {
+func (p *Presence) isAllowed(a *Access, active version.Number) bool {
 	if !p.Author.IsLocal() {
 		return true
 	}
@@ -474,7 +474,7 @@ func (p *Presence) isAllowed(a *Access) bool {
 		return err == nil && compiled.Allows(auth.Write, name)
 	}
 	for topics := range a.TopicPermissions(p.Author.Name, p.Client.VHost, mqtt.Exchange) {
-		if !allows(topics.Patterns(p.Client.Name).Write, string(p.Will.RoutingKey())) {
+		if !allows(topics.patterns(p.Client.Name, active >= version.Seventh).Write, string(p.Will.RoutingKey())) {
 			return false
 		}
 	}

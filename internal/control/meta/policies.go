@@ -10,6 +10,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/flat"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/mqtt"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -118,7 +119,7 @@ func (t *VHostTable) removePolicy(v *vhost, p *policy.Compiled) {
 
 func (s *State) notePattern(vhost string, p *pattern.Pattern) {
 	change := PolicyChange{VHost: vhost, Pattern: p}
-	if name, ok := p.Only(); ok {
+	if name, ok := p.Only(); ok && !mqtt.MayNameASession(name) { // A clean session has another name too.
 		change = PolicyChange{VHost: vhost, Name: name}
 	}
 	s.changes.Policies = append(s.changes.Policies, change)
@@ -181,6 +182,7 @@ func (q *Queue) takeUp(r policy.Resolved) (changed bool) {
 		r.Settings = r.Settings.LoosenedTo(queue.Settings{KeepUnroutable: true})
 	}
 	r.Settings = r.Settings.BornAs(q.Settings)
+	r.Settings.Order.IsLevel = r.Settings.Order.IsLevel || r.IgnoresPriorities && r.Settings.Order.MaxPriority > 0
 	r.Settings.ActiveYields = r.Settings.ActiveYields && r.Settings.SingleActiveConsumer
 	if q.Delays() {
 		r.Settings, r.Match = q.delaySettings(), policy.Match{}
@@ -319,7 +321,7 @@ func (w *Sweep) Next(policies *policy.Set, matchesMax, stepsMax int) (found []Ma
 	}
 	for ; len(w.queues) > 0 && hasRoom(); w.decodeSome() {
 		q := *w.queues[0]
-		if w.queues = w.queues[1:]; wanted(q.Name) {
+		if w.queues = w.queues[1:]; slices.ContainsFunc(declaration(&q).Names(), wanted) {
 			r, took := policies.Govern(declaration(&q), w.active)
 			steps += took
 			changed, differed := q.follow(r, w.phase)

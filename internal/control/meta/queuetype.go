@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/mqtt"
 )
 
 // IsDeclaredQuorum reports whether the queue's arguments make it a quorum queue.
@@ -62,4 +63,14 @@ func (t *VHostTable) rematchAll() {
 // IsServerNamedAndLasts reports whether the server has named the queue, and it outlives its clients. Backups take it.
 func (q *Queue) IsServerNamedAndLasts() bool {
 	return strings.HasPrefix(q.Name, "amq.gen-") && q.Durable && !q.AutoDelete && !q.Exclusive()
+}
+
+// raiseSessionsToSeventh has the leader go over all queues, so that MQTT's sessions lose what they have taken from their vhost's defaults.
+// A session has a binding from MQTT's exchange. HadPolicies has a later leader finish that.
+func (s *State) raiseSessionsToSeventh() {
+	for _, name := range sortedKeys(s.VHosts.vhosts) {
+		if x := s.VHosts.exchange(Name{name, mqtt.Exchange}); x != nil && x.bindings.Len() > 0 {
+			s.changes.Policies, s.HadPolicies = append(s.changes.Policies, PolicyChange{VHost: name, All: true}), true
+		}
+	}
 }

@@ -93,6 +93,9 @@ func (c Raise) apply(s *State) (Result, *Error) {
 		s.closeAbandoned()
 		s.VHosts.rematchAll() // Older queues keep the letters that a skipped policy would send astray.
 	}
+	if s.Upgrade.Active < version.Seventh && c.To >= version.Seventh {
+		s.raiseSessionsToSeventh()
+	}
 	s.Upgrade.Active, s.changes.Cluster = c.To, true
 	return Result{Changed: true}, nil
 }

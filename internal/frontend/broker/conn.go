@@ -161,7 +161,7 @@ func (c *Conn) may(a auth.Access, kind, name string) *amqp.Error {
 		return amqp.Errorf(amqp.ConnectionForced, "the token expired")
 	}
 	c.noteCheck(uplink.CheckSteps(c.permission, a, name))
-	if c.trusted || c.permission.Allows(a, name) {
+	if c.trusted || c.permission.Allows(a, name) || kind == aQueue && c.mayUseCleanSession(a, name) {
 		return nil
 	}
 	return amqp.Errorf(amqp.AccessRefused, "%s access to %s '%s' in vhost '%s' refused for user '%s'", a, kind, name, c.vhost, c.user)

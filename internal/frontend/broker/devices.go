@@ -11,6 +11,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/form"
 	"github.com/drover-mq/drover/internal/frontend/publisher"
+	"github.com/drover-mq/drover/internal/mqtt"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
 
@@ -62,6 +63,13 @@ func (c *Conn) MayPublish(m amqp.Message) *amqp.Error {
 // MayUseQueue refuses an access to a queue that the user's permission does not cover.
 func (c *Conn) MayUseQueue(a auth.Access, name string) *amqp.Error { return c.may(a, aQueue, name) }
 
+// mayUseCleanSession reports whether a queue is that of the client's clean session, and the user may use one of those that RabbitMQ would give it.
+func (c *Conn) mayUseCleanSession(a auth.Access, name string) bool {
+	id, isClean := mqtt.ClientOfCleanQueue(name)
+	allows := func(qos byte) bool { return c.permission.Allows(a, mqtt.QueueName(id, qos)) }
+	return isClean && id != "" && id == c.clientID && (allows(0) || allows(1))
+}
+
 // ConsumeAside is Consume, but the channel's later steps do not wait for the queue's answer.
 func (ch *Channel) ConsumeAside(c Consume, done func(*amqp.Error)) {
 	ch.consumeAside(c, false, func(_ string, err *amqp.Error) { done(err) })
@@ -81,9 +89,4 @@ func (ch *Channel) DiscardQueue(q *meta.Queue, done func(*amqp.Error)) {
 // PublishFromDevice is Publish for a message that is not mandatory, and that the caller may have retained.
 func (ch *Channel) PublishFromDevice(m amqp.Message, isRetained bool, tag uint64) {
 	ch.publishInTurn(m, publisher.Request{Tag: tag, IsRetained: isRetained})
-}
-
-// PublishWill is PublishUnconfirmed for a will. One that may repeat is delivered with the redelivered flag.
-func (ch *Channel) PublishWill(m amqp.Message, isRetained, mayRepeat bool) {
-	ch.publishInTurn(m, publisher.Request{Unconfirmed: true, IsRetained: isRetained, MayRepeat: mayRepeat})
 }

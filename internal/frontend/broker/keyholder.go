@@ -6,6 +6,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/policy"
 	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/form"
 )
@@ -25,7 +26,11 @@ const (
 func (c *Conn) answersForKeys() bool { return !c.trusted }
 
 func (c *Conn) publisherOf(m amqp.Message) form.Keyholder {
-	if c.bearer.token == nil {
+	switch {
+	case c.bearer.token != nil:
+	case c.clientID != "" && c.b.version() >= version.Seventh:
+		return form.HolderOfDevice(c.user, c.clientID)
+	default:
 		return form.HolderOfUser(c.user)
 	}
 	scopes := c.bearer.keyScopesText

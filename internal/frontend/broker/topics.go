@@ -2,7 +2,6 @@ package broker
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
@@ -26,12 +25,8 @@ func (c *Conn) takeUpUser() {
 	c.administers, c.impersonates = auth.RoleOf(user.Tags) == auth.Administrator, auth.MayImpersonate(user.Tags)
 }
 
-// topicPermissions returns a user's, by exchange, or nil if it has none. Its connections share them.
-func (b *Broker) topicPermissions(user, vhost string) map[string]*auth.Permission {
-	return b.topicPermissionsOf(user, vhost, "")
-}
-
-// topicPermissionsOf is that for a client of MQTT. It has its own if they name its client ID.
+// topicPermissionsOf returns a user's, by exchange, or nil if it has none. Its connections share them. The client ID is empty
+// but for a client of MQTT, which has its own if its patterns differ.
 func (b *Broker) topicPermissionsOf(user, vhost, clientID string) map[string]*auth.Permission {
 	name := meta.Name{VHost: vhost, Name: user}
 	topics, known := b.topics[name]
@@ -39,7 +34,7 @@ func (b *Broker) topicPermissionsOf(user, vhost, clientID string) map[string]*au
 		return topics
 	}
 	permissions := slices.Collect(b.access.TopicPermissions(user, vhost))
-	isOwn := clientID != "" && slices.ContainsFunc(permissions, func(p meta.TopicPermission) bool { return strings.Contains(p.Read+p.Write, meta.ClientIDVariable) })
+	isOwn := clientID != "" && slices.ContainsFunc(permissions, func(p meta.TopicPermission) bool { return p.Patterns(clientID) != p.Patterns("") })
 	if len(permissions) == 0 || known && !isOwn {
 		return topics
 	}

@@ -42,7 +42,7 @@ type Rights interface {
 	// KnowsUsers is false until the node has heard from its cluster.
 	KnowsUsers() bool
 	// TopicPermissions returns a user's, by exchange, or nil if it has none.
-	TopicPermissions(user, vhost string) map[string]*auth.Permission
+	TopicPermissions(user, vhost, clientID string) map[string]*auth.Permission
 }
 
 // A Depot is what the couriers of a cell share.

@@ -16,7 +16,7 @@ func (c *courier) declarer() form.Keyholder { return form.Keyholder(c.latestReco
 // limitsKeys is Conn.limitsKeys for a keyholder.
 func (c *courier) limitsKeys(k form.Keyholder) bool {
 	if user, isLocal := k.User(); isLocal {
-		return !c.b.rights.KnowsUsers() || c.b.rights.TopicPermissions(user, c.vhost) != nil
+		return !c.b.rights.KnowsUsers() || c.b.rights.TopicPermissions(user, c.vhost, "") != nil
 	}
 	_, scopes, _ := k.Token()
 	return scopes != ""
@@ -41,7 +41,7 @@ func (c *courier) keysAt(k form.Keyholder, exchange string, hasNamed bool) (p *a
 		return p, hasNamed || p.HasPattern(auth.Write)
 	}
 	user, _ := k.User()
-	p, isLimited = c.b.rights.TopicPermissions(user, c.vhost)[exchange]
+	p, isLimited = c.b.rights.TopicPermissions(user, c.vhost, k.ClientID())[exchange]
 	return p, isLimited
 }
 

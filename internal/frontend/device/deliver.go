@@ -24,6 +24,8 @@ type deliveries struct {
 	// A retained message could otherwise follow the one that has replaced it.
 	held  []broker.Delivery
 	holds int
+	// mayBeLost is nil until the client has had to do with QoS 0.
+	mayBeLost func(broker.Delivery) bool
 
 	lastRetainedID uint16
 	// A page of retained messages is the only one until it has been written and acknowledged. pageAwaits counts both.
@@ -37,6 +39,9 @@ type deliveries struct {
 
 // Deliver implements broker.Sink.
 func (c *Conn) Deliver(d broker.Delivery) {
+	if c.deliveries.mayBeLost != nil || c.session.hasQoS0() || mqtt.QoSOf(d.Message) == 0 {
+		c.watchLag()
+	}
 	switch ds := &c.deliveries; {
 	case c.isLeaving(): // It goes back when the channel closes.
 	case c.state == connecting || ds.holds > 0 || len(ds.held) > 0:
@@ -58,12 +63,34 @@ func (c *Conn) releaseHeld() {
 	}
 }
 
-// send repeats a message with QoS 1 whatever the subscriptions are now, since it may have had that the first time.
-func (c *Conn) send(d broker.Delivery) {
+// qosOf repeats a message with QoS 1 whatever the subscriptions are now, since it may have had that the first time.
+// isHidden says that the client is not to get it.
+func (c *Conn) qosOf(d broker.Delivery) (qos byte, isHidden bool) {
 	exchange, key, _, _ := d.Message.Parts()
-	qos, isHidden := c.session.qosFor(form.View(key))
-	isHidden = isHidden && string(exchange) == mqtt.Exchange && !d.Redelivered
-	if !isHidden && (qos == 1 || d.Redelivered) && mqtt.QoSOf(d.Message) == 1 {
+	qos, isHidden = c.session.qosFor(form.View(key))
+	switch {
+	case isHidden && string(exchange) == mqtt.Exchange && !d.Redelivered:
+		return 0, true
+	case d.Redelivered:
+		qos = 1
+	}
+	return min(qos, mqtt.QoSOf(d.Message)), false
+}
+
+// watchLag has messages with QoS 0 dropped if the client falls far behind.
+func (c *Conn) watchLag() {
+	if c.deliveries.mayBeLost == nil {
+		c.deliveries.mayBeLost = func(d broker.Delivery) bool {
+			qos, _ := c.qosOf(d)
+			return qos == 0
+		}
+	}
+	c.channel.ShedIfBehind(consumerTag, c.deliveries.mayBeLost)
+}
+
+func (c *Conn) send(d broker.Delivery) {
+	qos, isHidden := c.qosOf(d)
+	if qos == 1 {
 		c.SendMessage(d, mqtt.Label{ID: c.deliveries.takeID(d)})
 		return
 	}

@@ -31,8 +31,9 @@ type errand struct {
 	fate      fate
 	waiting   []func(fate)
 
-	will   *meta.ClaimedWill
-	sender *broker.Conn
+	will    *meta.ClaimedWill
+	sender  *broker.Conn
+	channel *broker.Channel
 	// hasLost says that an outage has ended the last attempt to send the will, and hasTried that there has been one.
 	hasLost, hasTried bool
 }
@@ -130,6 +131,7 @@ func (e *errand) askForWill(mayAskAgain bool) {
 			e.endWith(r)
 		case r.Will.IsRefused:
 			e.hub.log.Info("dropped an MQTT will that its user may no longer publish", "vhost", r.Will.Client.VHost, "client_id", r.Will.Client.Name, "user", r.Will.Author.Name)
+			e.hub.broker.NoteRefusedWill(r.Will.Presence)
 			e.endWith(r)
 		case mayAskAgain && e.hub.loop.Now()-askedAt > claimFreshFor:
 			e.askForWill(false)
@@ -140,14 +142,39 @@ func (e *errand) askForWill(mayAskAgain bool) {
 	})
 }
 
-// send needs no permission, since the claim has checked that. A repeat with QoS 0 is not flagged, or no client of MQTT would get it.
+// send does not flag a repeat with QoS 0, or no client of MQTT would get it.
 // The publish waits for a queue through an outage of any length. Another attempt would repeat it for all other queues.
 func (e *errand) send(will *meta.ClaimedWill) {
+	sender, err := e.hub.broker.ConnectAsAuthor(will.Presence)
+	if err != nil { // This node's list of users is older or newer than the claim's. The metadata decides.
+		e.hub.loop.After(retryPause, func() { e.askForWill(true) })
+		return
+	}
 	isFlagged := (will.MayRepeat || e.hasTried) && mqtt.QoSOf(will.Will) == 1
-	e.will, e.sender, e.hasLost, e.hasTried = will, e.hub.broker.ConnectTrusted(will.Client.VHost), false, true
+	e.will, e.sender, e.channel, e.hasLost, e.hasTried = will, sender, sender.OpenSession(e), false, true
 	e.hub.sending[will.Client.VHost]++
-	e.sender.OpenSession(e).PublishWill(will.Will, will.RetainsWill, isFlagged)
+	e.channel.PublishWill(will.Will, will.RetainsWill, isFlagged)
 }
+
+// urge tells the sender of a will that a successor's acks wait for it. Nothing else may be able to make the room that it needs.
+// It is repeated for as long as that holds, and so may be lost.
+func (h *Hub) urge(p meta.Predecessor) {
+	switch {
+	case p.Sender == h.self:
+		h.urged(p.Owner)
+	case h.isSeventh():
+		h.urges.Ask(p.Sender.Node, p.Owner, retryPause, func(struct{}, bool) {})
+	}
+}
+
+func (h *Hub) urged(o meta.Owner) {
+	if e := h.errands[o]; e != nil && e.channel != nil {
+		e.channel.UrgeWill(e.will.Will)
+	}
+}
+
+// Failed implements broker.Sink. The will has met a permission that refuses it.
+func (e *errand) Failed(err *amqp.Error) { e.Refused(err) }
 
 // GaveUp implements broker.Sink.
 func (e *errand) GaveUp() { e.hasLost = true }

@@ -60,6 +60,8 @@ type Hub struct {
 	log      *slog.Logger
 	// desk asks a node to finish a connection.
 	desk *inquiry.Desk[meta.Predecessor, progress]
+	// urges tells a node that acks wait for one of its wills.
+	urges *inquiry.Desk[meta.Owner, struct{}]
 
 	sessionExpiry time.Duration
 	// A connection of this run is in conns until it has closed, and then in errands until the metadata has forgotten it.
@@ -100,6 +102,7 @@ type Stats struct {
 func NewHub(l loop.Loop, b *broker.Broker, metadata Metadata, mesh *peer.Mesh, self meta.Run, log *slog.Logger) *Hub {
 	h := &Hub{loop: l, broker: b, metadata: metadata, self: self, log: log, conns: map[uint64]*Conn{}, errands: map[meta.Owner]*errand{}}
 	h.downSince, h.sending = map[meta.Run]time.Duration{}, map[string]int{}
+	h.urges = inquiry.New(l, mesh, peer.Wills, func(o meta.Owner, _ func(struct{})) { h.urged(o) })
 	h.desk = inquiry.New(l, mesh, peer.Devices, func(p meta.Predecessor, reply func(progress)) {
 		if p.Sender != self {
 			reply(progress{})

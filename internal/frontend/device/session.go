@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	queuePrefix = "mqtt-subscription-"
+	consumerTag = "mqtt"
 	// prefetch bounds the messages that a client has been sent and has not acknowledged.
 	prefetch = 128
 	// resumePatience is how long a CONNACK waits for the session's queue. After that the client can publish meanwhile.
@@ -28,12 +28,7 @@ const (
 
 var consumePauses = backoff.Policy{First: 20 * time.Millisecond, Most: 500 * time.Millisecond}
 
-// durableQueue is named as in RabbitMQ, so that its permissions, policies and exported sessions fit.
-func durableQueue(clientID string) string { return queuePrefix + clientID + "qos1" }
-
-// cleanQueue is RabbitMQ's name for the queue of a session's subscriptions with QoS 0.
-func cleanQueue(clientID string) string { return queuePrefix + clientID + "qos0" }
-
+// randomText has mqtt.TailBytes.
 func (h *Hub) randomText() string { return fmt.Sprintf("%08x", h.loop.Rand().Uint32()) }
 
 // session is a client's queue and its bindings. The queue is made by the first subscription.
@@ -101,7 +96,7 @@ func (s *session) consume(done func(*amqp.Error)) {
 	giveUpAt, attempts := c.hub.loop.Now()+consumePatience, 0
 	var attempt func()
 	attempt = func() {
-		c.channel.ConsumeAside(broker.Consume{Queue: s.queue, Tag: "mqtt", Exclusive: true}, func(err *amqp.Error) {
+		c.channel.ConsumeAside(broker.Consume{Queue: s.queue, Tag: consumerTag, Exclusive: true}, func(err *amqp.Error) {
 			isInUse := err != nil && err.Code == amqp.AccessRefused && c.broker.MayUseQueue(auth.Read, s.queue) == nil
 			if isInUse && !c.isLeaving() && c.hub.loop.Now() < giveUpAt {
 				s.retry = c.hub.loop.After(consumePauses.Pause(attempts), attempt)
@@ -184,7 +179,7 @@ func (ch *change) subscribe(filter string, qos byte) {
 		}
 		ch.note(qos, err)
 	}
-	ch.declare(func(err *amqp.Error) {
+	ch.declare(min(slices.Max(ch.packet.QoSs), 1), func(err *amqp.Error) {
 		if err != nil {
 			replaced(err)
 			return
@@ -200,16 +195,15 @@ func (ch *change) subscribe(filter string, qos byte) {
 }
 
 // declare makes the queue, unless there is one.
-func (s *session) declare(done func(*amqp.Error)) {
+func (s *session) declare(qos byte, done func(*amqp.Error)) {
 	c := s.conn
 	if s.queue != "" {
 		done(nil)
 		return
 	}
-	d := broker.QueueDeclare{Name: durableQueue(c.client.Name), Durable: true, IgnoresCounts: true}
-	d.Args = amqp.Table{"x-message-deduplication": true} // For wills: see withID.
-	if s.isClean {                                       // Its name is new, so that it need not wait for the end of its predecessor's.
-		d.Name, d.Durable, d.Exclusive = cleanQueue(c.client.Name)+"-"+c.hub.randomText(), false, true
+	d := broker.QueueDeclare{Name: mqtt.QueueName(c.client.Name, 1), Durable: true, Args: mqtt.QueueArguments(s.isClean, qos), IgnoresCounts: true}
+	if s.isClean {
+		d.Name, d.Durable, d.Exclusive = mqtt.CleanQueueName(c.client.Name, c.hub.randomText()), false, true
 	} else if expiry := c.hub.sessionExpiry; expiry > 0 {
 		d.Args["x-expires"] = expiry.Milliseconds()
 	}
@@ -237,6 +231,10 @@ func (s *session) has(key string, qos byte) bool {
 	return isFound
 }
 
+func (s *session) hasQoS0() bool {
+	return slices.ContainsFunc(s.bindings, func(b meta.Subscription) bool { return b.QoS == 0 })
+}
+
 func (s *session) binding(b meta.Subscription) broker.Binding {
 	return broker.Binding{Source: mqtt.Exchange, Destination: s.queue, Key: b.Key, Args: mqtt.BindingArguments(b.QoS)}
 }
@@ -246,6 +244,9 @@ func (s *session) bind(b meta.Subscription, done func(*amqp.Error)) {
 	s.conn.channel.Bind(s.binding(b), func(err *amqp.Error) {
 		if i, isFound := slices.BinarySearchFunc(s.bindings, b, compareBindings); err == nil && !isFound {
 			s.bindings = slices.Insert(s.bindings, i, b)
+		}
+		if b.QoS == 0 { // The client may be behind already.
+			s.conn.watchLag()
 		}
 		done(err)
 	})

@@ -46,18 +46,18 @@ func (c *Conn) Start(hello *mqtt.Connect) {
 }
 
 func (c *Conn) attachment(hello *mqtt.Connect) meta.AttachDevice {
-	cmd := meta.AttachDevice{Owner: c.owner, Presence: meta.Presence{Client: c.client}, SessionQueue: durableQueue(c.client.Name)}
+	cmd := meta.AttachDevice{Owner: c.owner, Presence: meta.Presence{Client: c.client}, SessionQueue: mqtt.QueueName(c.client.Name, 1)}
 	mayRead, mayDelete := c.broker.MayUseQueue(auth.Read, cmd.SessionQueue) == nil, c.broker.MayUseQueue(auth.Configure, cmd.SessionQueue) == nil
 	cmd.Discards, cmd.Yields = hello.IsClean && mayDelete, c.hub.isSeventh()
 	if hello.Will != nil {
-		cmd.Will, cmd.RetainsWill = c.hub.withID(hello.Will), hello.RetainsWill
+		cmd.Will, cmd.RetainsWill = c.broker.AsWill(c.hub.withID(hello.Will)), hello.RetainsWill
 	}
 	if hello.Will != nil || cmd.Yields {
 		cmd.Author = c.broker.Author()
 	}
 	if cmd.Yields {
 		cmd.MayNotUseSession = hello.IsClean && !mayDelete || !hello.IsClean && !mayRead
-		cmd.OnlyFromItsUser = !mayRead && c.broker.MayUseQueue(auth.Read, cleanQueue(c.client.Name)) != nil
+		cmd.OnlyFromItsUser = !mayRead && c.broker.MayUseQueue(auth.Read, mqtt.QueueName(c.client.Name, 0)) != nil
 	}
 	return cmd
 }
@@ -92,6 +92,9 @@ func (c *Conn) follow(p meta.Predecessor, isSilent bool, succeeded func()) {
 			if p.Sender = f.Sender; f.IsUnretained {
 				next = succeeded
 			}
+			if c.acksWaitFor(p.WillKey) {
+				c.hub.urge(p)
+			}
 			pause := min(max((c.hub.loop.Now()-c.attachedAt)/10, willPauseMin), willPauseMax)
 			c.hub.loop.After(pause, func() { c.follow(p, false, next) })
 		}
@@ -99,6 +102,12 @@ func (c *Conn) follow(p meta.Predecessor, isSilent bool, succeeded func()) {
 			succeeded()
 		}
 	})
+}
+
+// acksWaitFor reports whether the client has messages to acknowledge, and its acks would wait behind a publish with the key of a will.
+func (c *Conn) acksWaitFor(willKey string) bool {
+	isNext := len(c.backlog) > 0 && c.backlog[0].Type == mqtt.Publish && string(c.backlog[0].Message.RoutingKey()) == willKey
+	return isNext && len(c.deliveries.unacked) > 0
 }
 
 // followsAWill reports whether m must wait. It would wait anyway, since it goes to the same queues as that will.

@@ -136,5 +136,8 @@ func (ln *lane) Abandoned() bool { return ln.pb.Abandoned() }
 // Yields implements session.Yielder.
 func (pb *Publisher) Yields(id uint64) bool { return pb.client.Yields(pb.b.publishes.of(id).Request) }
 
+// IsWorker implements session.Debtor.
+func (ln *lane) IsWorker() bool { return ln.pb.IsWorker() }
+
 // Yields implements session.Yielder.
 func (ln *lane) Yields(id uint64) bool { return ln.pb.Yields(id) }

@@ -56,3 +56,11 @@ func (ts *Tenants) reviewAdvance(t *Tenant) {
 		ts.announce(t)
 	}
 }
+
+// BytesMax is the vhost's limit on what it stores, or the greatest number if it has none.
+func (t *Tenant) BytesMax() int64 {
+	if !t.LimitsBytes() {
+		return math.MaxInt64
+	}
+	return t.limitBytes
+}

@@ -57,6 +57,7 @@ func (c *Consumer) restart() {
 		return
 	}
 	c.suspended, c.void = true, 0
+	c.window.sheddingBytes, c.window.advancedBytes = 0, 0
 	if c.credit != nil {
 		c.credit.loweredBy = 0
 	}

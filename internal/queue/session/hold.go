@@ -45,6 +45,12 @@ type Yielder interface {
 	Yields(tag uint64) bool
 }
 
+// Debtor is a Confirmer whose publishes may come to hold up acks only after they were made.
+type Debtor interface {
+	// IsWorker reports whether they should have FromWorker by now.
+	IsWorker() bool
+}
+
 // hold is the publishes of a session that wait for disk space.
 //
 // Invariant: every message among the pending commands has a number of at
@@ -123,6 +129,9 @@ func (h *hold) poll() {
 		y, ok := p.confirmer.(Yielder)
 		return ok && y.Yields(p.tag)
 	})
+	for _, list := range [][]pending{h.refused, h.unsent} {
+		h.hasFloorUser = h.hasFloorUser || slices.ContainsFunc(list, func(p pending) bool { return !p.mayUseFloor() && p.holdsUpAcks() })
+	}
 	if !h.told && h.reason != "" && now-h.began >= tellAfter {
 		h.told = true
 		for _, p := range slices.Concat(h.refused, h.unsent) {
@@ -169,6 +178,11 @@ func (p *pending) mayUseFloor() bool {
 	return p.Verb == queue.Forward || p.Options&queue.FromWorker != 0
 }
 
+func (p *pending) holdsUpAcks() bool {
+	d, ok := p.confirmer.(Debtor)
+	return ok && d.IsWorker()
+}
+
 // shareFloor gives the publishes ahead of a letter or a worker's result its right to the floor. They would otherwise wait
 // for room that only it can free. It reports whether the first message has gained that, so that the leader must judge it again.
 func (h *hold) shareFloor() (isFirstChanged bool) {
@@ -179,7 +193,7 @@ func (h *hold) shareFloor() (isFirstChanged bool) {
 	isAhead := false
 	for _, list := range [][]pending{h.unsent, h.refused} {
 		for i := range slices.Backward(list) {
-			isAhead = isAhead || list[i].mayUseFloor()
+			isAhead = isAhead || list[i].mayUseFloor() || list[i].holdsUpAcks()
 			if isFirstChanged = isAhead && !list[i].mayUseFloor(); isFirstChanged {
 				list[i].Options |= queue.FromWorker
 			}

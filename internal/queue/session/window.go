@@ -18,6 +18,15 @@ type window struct {
 	// One Credit at a time is watched. sinceWatched is what has been given back with it and after it, or zero once it is answered.
 	sinceWatched uint64
 	isFast       bool
+	// sheddingBytes has yet to be shed, and advancedBytes has been given back before it was written: see shed.go.
+	sheddingBytes int64
+	advancedBytes uint64
+}
+
+func (c *Consumer) addCredit(bytes uint64) {
+	if c.window.passedBytes += bytes; c.window.passedBytes >= creditBytes && !c.stopped {
+		c.giveCredit()
+	}
 }
 
 func (c *Consumer) giveCredit() {
@@ -29,7 +38,7 @@ func (c *Consumer) giveCredit() {
 		}
 	}
 	w.sinceWatched, w.passedBytes = w.sinceWatched+w.passedBytes, 0
-	if w.isFast && client.mayWiden() {
+	if w.isFast && client.mayWiden() && !c.IsShedding() {
 		p.Options = queue.Widens
 	}
 	c.session.submit(p)

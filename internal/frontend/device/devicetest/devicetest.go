@@ -41,11 +41,12 @@ type Client struct {
 	// HeldBytes is the cost of the packets that the node has yet to free.
 	HeldBytes int64
 
-	loop      loop.Loop
-	conn      *device.Conn
-	lastID    uint16
-	dialedAt  time.Duration
-	isEvicted bool
+	loop                 loop.Loop
+	conn                 *device.Conn
+	lastID               uint16
+	dialedAt             time.Duration
+	isEvicted, isStalled bool
+	unwritten            []func()
 }
 
 // Dial connects as a user whose password is taken to be right.
@@ -110,6 +111,16 @@ func (c *Client) Disconnect() { c.Send(&mqtt.Packet{Type: mqtt.Disconnect}) }
 // Drop closes the socket without a word.
 func (c *Client) Drop() { c.loop.Post(func() { c.end(false) }) }
 
+// SetStalled stops or restarts its reading. It still sees the messages that the node would write meanwhile.
+func (c *Client) SetStalled(isStalled bool) {
+	c.loop.Post(func() {
+		for _, done := range c.unwritten {
+			c.loop.Defer(done)
+		}
+		c.isStalled, c.unwritten = isStalled, nil
+	})
+}
+
 // Evict is what a drain does.
 func (c *Client) Evict() {
 	c.loop.Post(func() {
@@ -136,7 +147,6 @@ func (w wire) HasLeft() bool            { return w.HasGone() }
 func (w wire) HasGone() bool            { return w.c.IsClosed || w.c.HasHungUp }
 func (w wire) Accept(isPresent bool)    { w.c.IsAccepted, w.c.IsSessionPresent = true, isPresent }
 func (w wire) Skip(tag uint64)          { w.AfterSending(func() { w.c.conn.Channel().Passed(tag) }) }
-func (w wire) AfterSending(done func()) { w.c.loop.Defer(done) }
 func (w wire) HoldsPublishes() bool     { return w.c.IsBlocked }
 func (w wire) Working(int)              {}
 func (w wire) Free(costBytes int64)     { w.c.HeldBytes -= costBytes }
@@ -144,6 +154,14 @@ func (w wire) Note(string, *amqp.Error) {}
 func (w wire) Cut(err *amqp.Error)      { w.Fail(err) }
 func (w wire) Age() time.Duration       { return w.c.loop.Now() - w.c.dialedAt }
 func (w wire) HangUp()                  { w.c.end(false) }
+
+func (w wire) AfterSending(done func()) {
+	if w.c.isStalled {
+		w.c.unwritten = append(w.c.unwritten, done)
+	} else {
+		w.c.loop.Defer(done)
+	}
+}
 
 func (w wire) Ping(answered func()) {
 	if !w.c.IsOutOfReach {

@@ -1,0 +1,63 @@
+package session
+
+import "github.com/drover-mq/drover/internal/queue"
+
+// A consumer whose client has stopped reading can drop some of its queue's oldest messages, and keep others. Its window
+// is full, so it gives the credit for its unwritten deliveries in advance. They stay charged to the node until they are passed.
+// The last deliveries that it drops give no credit, which closes the window again.
+
+// advanceBytesMax bounds what such a consumer holds beyond its window.
+const advanceBytesMax = 2 * queue.WideWindowBytes
+
+// Shed asks the queue for so many bytes, of which the caller will drop what it may. unpassed are the consumer's deliveries that have yet to be passed.
+func (c *Consumer) Shed(bytes int64, unpassed []Delivery) {
+	var unpassedBytes uint64
+	for _, d := range unpassed {
+		if !d.Void() {
+			unpassedBytes += uint64(d.cost)
+		}
+	}
+	w := &c.window
+	w.sheddingBytes = bytes
+	c.advance(unpassedBytes - min(w.advancedBytes, unpassedBytes))
+}
+
+func (c *Consumer) advance(bytes uint64) {
+	if w := &c.window; w.advancedBytes < advanceBytesMax {
+		w.advancedBytes += bytes
+		c.addCredit(bytes)
+	}
+}
+
+// IsShedding reports whether each delivery that comes needs a call of Drop or Spare.
+func (c *Consumer) IsShedding() bool { return c.window.sheddingBytes > 0 || c.window.advancedBytes > 0 }
+
+// Drop acknowledges a delivery that is not written, in place of Passed.
+func (d Delivery) Drop() {
+	c, w := d.consumer, &d.consumer.window
+	c.refund(int64(d.cost) + int64(d.unpackingBytes))
+	d.Settle(queue.Ack)
+	switch {
+	case d.Void():
+	case w.sheddingBytes > 0:
+		w.sheddingBytes -= int64(d.cost)
+		c.addCredit(uint64(d.cost))
+	default:
+		c.addCredit(w.repay(uint64(d.cost)))
+	}
+}
+
+// Spare keeps a delivery that will be passed as usual from holding up those behind it.
+func (d Delivery) Spare() {
+	if c := d.consumer; c.window.sheddingBytes > 0 && !d.Void() {
+		c.window.sheddingBytes -= int64(d.cost)
+		c.advance(uint64(d.cost))
+	}
+}
+
+// repay takes the cost of a delivery that has left, and returns the part that is not owed for an advance.
+func (w *window) repay(bytes uint64) (restBytes uint64) {
+	repaid := min(bytes, w.advancedBytes)
+	w.advancedBytes -= repaid
+	return bytes - repaid
+}

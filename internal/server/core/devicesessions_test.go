@@ -1,0 +1,166 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/policy"
+	"github.com/drover-mq/drover/internal/base/traffic"
+	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/internal/frontend/device/devicetest"
+	"github.com/drover-mq/drover/internal/mqtt"
+)
+
+// takeQuorumDefaults gives the vhost what an import from RabbitMQ 4 does, with a lower limit.
+func (f fleet) takeQuorumDefaults() {
+	f.do(f.nodes[0], meta.LabelVHost{Label: meta.VHostLabel{Name: "/", DefaultQueueType: "quorum", Defaults: policy.Defaults{DeliveryLimit: new(int64(2))}}})
+}
+
+// expectNoGapNorPassing sends commands with rising priorities to a truck whose link keeps breaking.
+func (f fleet) expectNoGapNorPassing() {
+	n := f.nodes[0]
+	n.loop.Post(func() {
+		ch := n.Broker.ConnectTrusted("/").OpenChannel(broker.BaseSink{})
+		for i, body := range []string{"unlock", "lock"} {
+			ch.PublishUnconfirmed(amqp.NewMessage(mqtt.Exchange, "cmd", amqp.Properties{Priority: new(uint8(1 + 8*i))}.Encode(), []byte(body)), false)
+		}
+	})
+	f.RunFor(time.Second)
+	for range 5 {
+		g := f.knock(1, "truck")
+		f.RunFor(time.Second)
+		g.Drop()
+	}
+	f.resume(2, "truck").expect("unlock*", "lock*")
+}
+
+func TestASessionTakesNoDefaultOfItsVHost(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		f.takeQuorumDefaults()
+		f.connect(0, "truck").subscribe("cmd", 1).leave()
+		f.expectNoGapNorPassing()
+	})
+}
+
+func TestTheUpgradeMendsTheSessionsThatHaveTakenDefaults(t *testing.T) {
+	t.Parallel()
+	f := fleet{newRig(t, 1, 3, func(c *Config) { c.Versions = version.Range{Oldest: version.Second, Newest: version.Sixth} })}
+	f.takeQuorumDefaults()
+	old := meta.DeclareQueue{VHost: "/", Name: mqtt.QueueName("truck", 1), Durable: true, Args: amqp.Table{"x-message-deduplication": true}}
+	if s := f.do(f.nodes[0], old).Queue.Settings; !s.DeliveryLimit.Set || s.Order.MaxPriority == 0 {
+		f.Fatalf("the older version has given the session %+v", s)
+	}
+	f.bind(mqtt.Exchange, old.Name, "cmd")
+	restart := func() {
+		f.stop(f.nodes...)
+		f.start(f.nodes...)
+		f.takeClients(f.nodes...)
+		f.converge(f.nodes[0])
+	}
+	f.flags = nil
+	restart()
+	f.do(f.nodes[0], meta.Finalize{})
+	f.RunFor(10 * time.Second)
+	f.resume(0, "truck").leave()
+	restart()
+	f.expectNoGapNorPassing()
+}
+
+func TestASubscriberThatCannotKeepUpLosesOnlyItsOldestMessagesWithQoS0(t *testing.T) {
+	const frames, frameBytes, framesPerDoor = 1500, 64 << 10, 5
+	scenes := map[string]func(g gadget, isSlow bool){
+		"it reads nothing": func(g gadget, isSlow bool) { g.SetStalled(isSlow) },
+		"it only reads":    func(gadget, bool) {},
+	}
+	for name, setSlow := range scenes {
+		for kind, traits := range map[string][]trait{"clean": {clean}, "persistent": nil} {
+			t.Run(name+", "+kind, func(t *testing.T) {
+				t.Parallel()
+				f := fleet{newRig(t, 1, 3)}
+				f.takeClients(f.nodes...)
+				viewer, camera := f.connect(0, "viewer", traits...).subscribe("frames", 0).subscribe("doors", 1), f.connect(1, "camera")
+				var doors, wantedDoors []string
+				var unacked []devicetest.Message
+				seenFrames, lastFrame := 0, ""
+				viewer.Acks, viewer.OnMessage = false, func(m devicetest.Message) {
+					if m.Key == "doors" {
+						doors, unacked = append(doors, m.Body), append(unacked, m)
+					} else {
+						seenFrames, lastFrame = seenFrames+1, strings.TrimSpace(m.Body)
+					}
+				}
+				setSlow(viewer, true)
+				for i := range frames {
+					camera.publish("frames", fmt.Sprintf("%*d", frameBytes, i))
+					if f.RunFor(10 * time.Millisecond); i%framesPerDoor == 0 || i < 200 {
+						wantedDoors = append(wantedDoors, fmt.Sprint(i))
+						camera.publish("doors", fmt.Sprint(i))
+					}
+				}
+				f.RunFor(5 * time.Second)
+				n := f.nodes[0]
+				list := call(f.rig, n, func(done func(*meta.QueueList, error)) { n.Feed.Queues(meta.QueueQuery{}, done) })
+				if stored := list.Queues[0].Stats.Bytes; stored > 24<<20 {
+					f.Fatalf("the session stores %d MiB", stored>>20)
+				}
+				viewer.Acks = true
+				setSlow(viewer, false)
+				for _, m := range unacked {
+					viewer.Ack(m)
+				}
+				f.RunFor(10 * time.Second)
+				dropped := int(f.exits(traffic.MaxLen))
+				if !slices.Equal(doors, wantedDoors) || lastFrame != fmt.Sprint(frames-1) || seenFrames+dropped != frames {
+					f.Fatalf("it has got %d of %d doors, and %d frames up to %s; %d are counted as dropped", len(doors), len(wantedDoors), seenFrames, lastFrame, dropped)
+				}
+			})
+		}
+	}
+}
+
+func TestASubscriberLosesNothingOfTheBacklogThatItFinds(t *testing.T) {
+	t.Parallel()
+	f := fleet{newRig(t, 1, 3)}
+	f.takeClients(f.nodes...)
+	f.connect(0, "viewer").subscribe("frames", 0).leave()
+	const frames = 600
+	f.connect(1, "camera").publish("frames", slices.Repeat([]string{strings.Repeat("x", 64<<10)}, frames)...)
+	viewer := f.knock(0, "viewer")
+	viewer.SetStalled(true)
+	f.RunFor(10 * time.Second)
+	viewer.SetStalled(false)
+	if f.RunFor(10 * time.Second); len(viewer.Messages) != frames {
+		f.Fatalf("it has got %d of %d messages", len(viewer.Messages), frames)
+	}
+}
+
+func TestAWillDoesNotKeepItsSuccessorFromMakingRoom(t *testing.T) {
+	for name, node := range map[string]int{"at its node": 1, "at another": 2} {
+		t.Run(name, func(t *testing.T) {
+			eachFleet(t, func(f fleet) {
+				const positions = 400
+				monitor := f.connect(0, "monitor").subscribe("state", 1)
+				tracker := f.connect(1, "tracker", withWill("state", "offline")).subscribe("position", 1)
+				tracker.Acks = false
+				f.connect(0, "van").publish("position", slices.Repeat([]string{strings.Repeat("x", 1000)}, positions)...)
+				f.do(f.nodes[0], meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{VHost: "/"}, Kind: meta.MaxStoredBytes, Value: 100_000}})
+				f.RunFor(10 * time.Second)
+				tracker.Drop()
+				monitor.expect()
+
+				tracker = f.knock(node, "tracker")
+				tracker.Acks = true
+				tracker.Publish("state", 1, false, "online")
+				if monitor.expectWithin(30*time.Second, "offline", "online"); len(tracker.Messages) != positions {
+					f.Fatalf("the tracker has got %d of %d messages", len(tracker.Messages), positions)
+				}
+			})
+		})
+	}
+}

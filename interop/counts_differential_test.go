@@ -13,8 +13,11 @@ func TestRabbitMQ4CountsDropsAlike(t *testing.T) {
 	t.Parallel()
 	port := freePort(t)
 	h, rabbit := startCluster(t, 3), startRabbitMQ4(t, 1, "rabbitmq_prometheus", "prometheus.tcp.ip = 127.0.0.1", fmt.Sprint("prometheus.tcp.port = ", port))
-	dropEverywhere(dial(t, h.node(1).AMQPURL()))
-	dropEverywhere(dial(t, rabbit.urls[0]))
+	for _, url := range []string{h.node(1).AMQPURL(), rabbit.urls[0]} {
+		c := dial(t, url)
+		dropEverywhere(c)
+		broadcastToQueuesThatEnd(c)
+	}
 
 	type document struct {
 		Stats map[string]any `json:"message_stats"`
@@ -29,17 +32,17 @@ func TestRabbitMQ4CountsDropsAlike(t *testing.T) {
 			a.do(t, "GET /api/channels", "", &channels)
 			figures, channel := map[string]any{"exchange publish_in": exchange.Stats["publish_in"]}, append(channels, document{})[0]
 			for where, doc := range map[string]document{"overview": overview, "vhost": vhost, "channel": channel} {
-				for _, key := range []string{"confirm", "drop_unroutable", "return_unroutable"} {
+				for _, key := range []string{"publish", "confirm", "deliver_get", "drop_unroutable", "return_unroutable"} {
 					figures[where+" "+key] = doc.Stats[key]
 				}
 			}
-			figures["channel publish"], figures["channel deliver_get"] = channel.Stats["publish"], channel.Stats["deliver_get"]
 			return figures
 		}
 	}
-	want := map[string]any{"exchange publish_in": 16.0, "channel publish": 40.0, "channel deliver_get": 10.0}
+	want := map[string]any{"exchange publish_in": 16.0}
 	for _, where := range []string{"overview", "vhost", "channel"} {
-		want[where+" confirm"], want[where+" drop_unroutable"], want[where+" return_unroutable"] = 40.0, 11.0, 3.0
+		want[where+" confirm"], want[where+" drop_unroutable"], want[where+" return_unroutable"] = 41.0, 11.0, 3.0
+		want[where+" publish"], want[where+" deliver_get"] = 41.0, 10.0
 	}
 	awaitEqual(t, "Drover's API", figuresOf(apiOf(h.node(0))), want)
 	awaitEqual(t, "RabbitMQ's API", figuresOf(rabbit.api), want)

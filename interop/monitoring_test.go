@@ -40,8 +40,9 @@ func TestCountsOfAcksAndRedeliveriesOutliveADrainAndKills(t *testing.T) {
 		admin.do(t, ofQueue, "", &shown)
 		return shown.Stats.AckDetails.Rate > 0 && shown.Stats.RedeliverDetails.Rate > 0
 	})
+	requests := []string{ofQueue, "GET /api/vhosts/%2F", "GET /api/overview"}
 	awaitCounts := func(when string) {
-		for _, request := range []string{ofQueue, "GET /api/vhosts/%2F", "GET /api/overview"} {
+		for _, request := range requests {
 			eventually(t, request+" has the counts "+when, func() bool {
 				var now outcomeFigures
 				return admin.try(t, request, "", &now) == http.StatusOK && now.Stats.Ack == jobs && now.Stats.Redeliver == 2*jobs
@@ -61,6 +62,7 @@ func TestCountsOfAcksAndRedeliveriesOutliveADrainAndKills(t *testing.T) {
 		must(t, n.Start())
 	}
 	must(t, other.AwaitListening(t.Context()))
+	requests = requests[:1] // The others are counted by the nodes, as in RabbitMQ.
 	awaitCounts("after every node was killed")
 }
 

@@ -33,7 +33,13 @@ func NewBook(clock Clock, log *slog.Logger) *Book {
 }
 
 // Tick moves the rates' windows on.
-func (b *Book) Tick() { b.windows.advance(b.clock.Now()) }
+func (b *Book) Tick() {
+	before := b.windows.number
+	b.windows.advance(b.clock.Now())
+	if b.windows.number != before {
+		b.Exits.logLeftOut()
+	}
+}
 
 // NoteLoss says that sums may lack what was counted until now, for example since a node has left the cluster.
 func (b *Book) NoteLoss() { b.lostThrough = b.clock.Wall() }

@@ -130,7 +130,7 @@ func (x *Exit) Merge(other *Exit) {
 }
 
 const (
-	// ExitsMax is how many outlets a cell remembers. It forgets the one that was used longest ago.
+	// ExitsMax is how many outlets a cell remembers.
 	ExitsMax = 4096
 	// An outlet that drops messages is logged once in logPeriod, and a cell logs at most logBurst lines in that time.
 	logPeriod = time.Minute
@@ -148,6 +148,8 @@ type Exits struct {
 	// logged counts the lines since loggedFromUnixMillis.
 	logged               int
 	loggedFromUnixMillis int64
+	// These count the outlets that have got no line, and their drops at that moment.
+	unloggedOutlets, unloggedMessages uint64
 }
 
 func newExits(clock Clock, log *slog.Logger) Exits {
@@ -161,13 +163,22 @@ func (e *Exits) find(o Outlet) *Exit {
 		return x
 	}
 	if e.recent.Len() == ExitsMax {
-		_, oldest, _ := e.recent.RemoveOldest()
-		e.forgottenUnixMillis = max(e.forgottenUnixMillis, oldest.LastUnixMillis)
+		e.forgetOne()
 	}
 	o.Name = strings.Clone(o.Name)
 	x := &Exit{Outlet: o}
 	e.recent.Add(o, x)
 	return x
+}
+
+// forgetOne drops the smaller of the two outlets that were used longest ago. So no crowd of small drops pushes the largest out.
+func (e *Exits) forgetOne() {
+	_, forgotten, _ := e.recent.RemoveOldest()
+	if _, next, _ := e.recent.GetOldest(); forgotten.Messages[Dropped] > next.Messages[Dropped] {
+		e.recent.Add(forgotten.Outlet, forgotten)
+		_, forgotten, _ = e.recent.RemoveOldest()
+	}
+	e.forgottenUnixMillis = max(e.forgottenUnixMillis, forgotten.LastUnixMillis)
 }
 
 // Note counts some messages that have left a queue.
@@ -196,22 +207,32 @@ func (e *Exits) count(x *Exit, f Fate, messages uint64, nowUnixMillis int64) {
 	e.totals[x.Reason][f] += messages
 	x.FirstUnixMillis, x.LastUnixMillis = cmp.Or(x.FirstUnixMillis, nowUnixMillis), nowUnixMillis
 	if f == Dropped && messages > 0 && nowUnixMillis-x.loggedUnixMillis >= logPeriod.Milliseconds() {
-		e.logDrops(x, nowUnixMillis)
+		e.logDrops(x, messages, nowUnixMillis)
 	}
 }
 
 // logDrops leaves a trace that outlasts a restart.
-func (e *Exits) logDrops(x *Exit, nowUnixMillis int64) {
+func (e *Exits) logDrops(x *Exit, messages uint64, nowUnixMillis int64) {
 	if nowUnixMillis-e.loggedFromUnixMillis >= logPeriod.Milliseconds() {
 		e.logged, e.loggedFromUnixMillis = 0, nowUnixMillis
 	}
+	x.loggedUnixMillis = nowUnixMillis
 	if e.logged == logBurst {
+		e.unloggedOutlets, e.unloggedMessages = e.unloggedOutlets+1, e.unloggedMessages+messages
 		return
 	}
-	e.logged, x.loggedUnixMillis = e.logged+1, nowUnixMillis
+	e.logged++
 	where := []any{"queue", x.Name}
 	if x.Reason.IsOfExchange() {
 		where = []any{"exchange", x.Name, "routing_key", x.RoutingKey, "user", x.User}
 	}
 	e.log.Info("messages were dropped: see `drover drops`", append([]any{"reason", x.Reason.String(), "so_far", x.Messages[Dropped], "vhost", x.VHost}, where...)...)
+}
+
+// logLeftOut says what the limit on lines has kept out of the log.
+func (e *Exits) logLeftOut() {
+	if e.unloggedOutlets > 0 {
+		e.log.Info("messages were dropped in more queues and exchanges than the log names: see `drover drops`", "unnamed", e.unloggedOutlets, "at_least", e.unloggedMessages)
+		e.unloggedOutlets, e.unloggedMessages = 0, 0
+	}
 }

@@ -42,12 +42,12 @@ type Query struct {
 	User string
 	// Name, if not nil, selects the exits or the meter of that name.
 	Name *string
-	// Search selects the exits with that text in their name, in any case.
+	// Search selects the exits with that text in their name, reason, last routing key or last client, in any case.
 	Search string
 	// Outlets and Names, if not empty, select exactly those.
 	Outlets []Outlet
 	Names   []Name
-	// Limit, unless it is zero, leaves the latest exits, or the rows with the greatest Measure.
+	// Limit, unless it is zero, leaves the latest and the largest exits, or the rows with the greatest Measure.
 	Limit   int
 	Measure Measure
 }
@@ -107,12 +107,21 @@ func setOf[T comparable](items []T) map[T]bool {
 func (e *Exits) list(q *Query) (found []Exit) {
 	wanted := setOf(q.Outlets)
 	for _, o := range e.recent.Keys() {
-		isNamed := (q.Name == nil || o.Name == *q.Name) && (len(wanted) == 0 || wanted[o]) && text.ContainsFold(o.Name, q.Search)
-		if x, _ := e.recent.Peek(o); isNamed && q.Covers(o.VHost) {
+		isNamed := (q.Name == nil || o.Name == *q.Name) && (len(wanted) == 0 || wanted[o])
+		if x, _ := e.recent.Peek(o); isNamed && q.Covers(o.VHost) && q.finds(x) {
 			found = append(found, *x)
 		}
 	}
 	return found
+}
+
+// finds reports whether an exit has the text that is searched for. A query for one user does not look at another's key or client.
+func (q *Query) finds(x *Exit) bool {
+	shown := []string{x.Name, x.Reason.String()}
+	if c := x.Client; c != nil && (q.User == "" || c.User == q.User) {
+		shown = append(shown, x.RoutingKey, c.User, c.GivenName)
+	}
+	return slices.ContainsFunc(shown, func(s string) bool { return text.ContainsFold(s, q.Search) })
 }
 
 func (t *table) list(b *Book, q *Query, a *Answer) {
@@ -133,14 +142,35 @@ func (a *Answer) Cut(q Query) {
 	if len(q.Measure) > 0 {
 		a.Rows = slices.DeleteFunc(a.Rows, func(r Row) bool { return q.Measure.Of(&r.Figures) == 0 })
 	}
-	a.Exits = first(a, a.Exits, q.Limit, func(x, y *Exit) int {
-		return cmp.Or(cmp.Compare(max(y.LastUnixMillis, y.ClientUnixMillis), max(x.LastUnixMillis, x.ClientUnixMillis)),
-			cmp.Compare(x.VHost, y.VHost), cmp.Compare(x.Name, y.Name), cmp.Compare(x.Reason, y.Reason), cmp.Compare(x.User, y.User))
-	})
+	a.cutExits(q.Limit)
 	a.Rows = first(a, a.Rows, q.Limit, func(x, y *Row) int {
 		return cmp.Or(cmp.Compare(q.Measure.Of(&y.Figures), q.Measure.Of(&x.Figures)),
 			cmp.Compare(x.VHost, y.VHost), cmp.Compare(x.Name.Name, y.Name.Name), cmp.Compare(x.Channel, y.Channel), cmp.Compare(x.Node, y.Node))
 	})
+}
+
+// largestShare says that one in so many rows of a list that is cut go to the largest losses, however old.
+const largestShare = 4
+
+func (a *Answer) cutExits(limit int) {
+	all := first(a, a.Exits, 0, latestFirst)
+	if limit == 0 || len(all) <= limit {
+		a.Exits = all
+		return
+	}
+	latest := limit - limit/largestShare
+	a.Exits, a.IsCut = all[:latest], true
+	if latest < limit {
+		largest := first(a, all[latest:], limit-latest, func(x, y *Exit) int {
+			return cmp.Or(cmp.Compare(y.Messages[Dropped], x.Messages[Dropped]), latestFirst(x, y))
+		})
+		a.Exits = append(a.Exits, first(a, largest, 0, latestFirst)...)
+	}
+}
+
+func latestFirst(x, y *Exit) int {
+	return cmp.Or(cmp.Compare(max(y.LastUnixMillis, y.ClientUnixMillis), max(x.LastUnixMillis, x.ClientUnixMillis)),
+		cmp.Compare(x.VHost, y.VHost), cmp.Compare(x.Name, y.Name), cmp.Compare(x.Reason, y.Reason), cmp.Compare(x.User, y.User))
 }
 
 // first sorts pointers, since the items are large.
@@ -161,7 +191,7 @@ func first[T any](a *Answer, items []T, limit int, compare func(x, y *T) int) (s
 
 // Gather adds up the answers of all cells, which ask gives for a query.
 //
-// A cell that cuts its list may leave out its part of what another lists. All are then asked again for exactly
+// A cell that cuts its list, or whose last key does not match a search, may leave out its part of what another lists. All are then asked again for exactly
 // what was listed. So each figure is whole, and only something that no cell ranks high can be missing from the list.
 func Gather(q Query, ask func(Query) ([]Answer, error)) (Answer, error) {
 	const perCellMin = 200
@@ -171,8 +201,9 @@ func Gather(q Query, ask func(Query) ([]Answer, error)) (Answer, error) {
 	}
 	parts, err := ask(wide)
 	all := sum(q.Subject, parts)
-	if err == nil && all.IsCut && q.Subject < OfConnections {
+	if isPartial := all.IsCut || q.Search != "" && len(all.Exits) > 0; err == nil && isPartial && q.Subject < OfConnections {
 		all.Cut(wide)
+		isCut := all.IsCut
 		exact := Query{Subject: q.Subject}
 		for i := range all.Exits {
 			exact.Outlets = append(exact.Outlets, all.Exits[i].Outlet)
@@ -182,7 +213,7 @@ func Gather(q Query, ask func(Query) ([]Answer, error)) (Answer, error) {
 		}
 		parts, err = ask(exact)
 		all = sum(q.Subject, parts)
-		all.IsCut = true
+		all.IsCut = isCut
 	}
 	// A client may have asked for what then had no effect, such as the purge of an empty queue.
 	all.Exits = slices.DeleteFunc(all.Exits, func(x Exit) bool { return x.LastUnixMillis == 0 })

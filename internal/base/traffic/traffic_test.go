@@ -92,6 +92,10 @@ func TestExitsAreBoundedAndTheirTotalsAreNot(t *testing.T) {
 	if lines := strings.Count(log.String(), "reason=expired"); lines != logBurst {
 		t.Errorf("the log has %d lines", lines)
 	}
+	c.run(b, 10, func() {})
+	if unnamed := ExitsMax + 10 - logBurst; strings.Count(log.String(), fmt.Sprintf("unnamed=%d at_least=%d", unnamed, 2*unnamed)) != 1 {
+		t.Errorf("the log does not say what it has left out:\n%s", log)
+	}
 }
 
 func TestASumIsWholeThoughACellRanksItsPartLow(t *testing.T) {
@@ -133,5 +137,36 @@ func BenchmarkAMessage(bench *testing.B) {
 		in.Add(Confirms)
 		out.AddMessage(Deliveries, 100)
 		out.Add(Acks)
+	}
+}
+
+func TestNoCrowdOfSmallDropsHidesTheLargest(t *testing.T) {
+	c := new(clock)
+	b := NewBook(c, nil)
+	b.Exits.Note(Outlet{VHost: "/", Name: "orders", Reason: MaxLen}, Dropped, 500)
+	for i := range 3 * ExitsMax {
+		c.now += time.Millisecond
+		b.Exits.Note(Outlet{VHost: "/", Name: fmt.Sprint(i), Reason: QueueEnded}, Dropped, 1)
+	}
+	a, _ := Gather(Query{Limit: 50}, func(q Query) ([]Answer, error) { return []Answer{b.Answer(q)}, nil })
+	if len(a.Exits) != 50 || !a.IsCut || a.Exits[0].Name != fmt.Sprint(3*ExitsMax-1) || a.Exits[49].Name != "orders" {
+		t.Errorf("the list has %d rows, from %s to %s", len(a.Exits), a.Exits[0].Name, a.Exits[len(a.Exits)-1].Name)
+	}
+}
+
+func TestASearchByKeyGivesWholeRowsAndNoneOfAnotherUser(t *testing.T) {
+	books := []*Book{NewBook(new(clock), nil), NewBook(new(clock), nil)}
+	for i, key := range []string{"van-7", "van-8"} {
+		books[i].Exits.NotePublish(Outlet{VHost: "/", Name: "vans", User: "ann", Reason: Unroutable}, Dropped, &Client{User: "ann"}, key)
+	}
+	for user, want := range map[string]uint64{"": 2, "ann": 2, "bob": 0} {
+		a, _ := Gather(Query{Search: "VAN-7", User: user}, func(q Query) ([]Answer, error) { return []Answer{books[0].Answer(q), books[1].Answer(q)}, nil })
+		var dropped uint64
+		for _, x := range a.Exits {
+			dropped += x.Messages[Dropped]
+		}
+		if dropped != want || a.IsCut {
+			t.Errorf("the user %q finds %d messages, and a cut: %v", user, dropped, a.IsCut)
+		}
 	}
 }

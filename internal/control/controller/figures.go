@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"math"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/wire"
@@ -33,8 +32,9 @@ func appendFigures(b []byte, f *figures) (figuresForm, []byte) {
 	}
 	b = wire.Int(wire.Int(wire.Int(wire.Int(b, f.bytesLeft), f.growthBytes), f.load), f.sampled)
 	for _, m := range f.meters {
-		b = wire.Uint(wire.Uint(b, m.count), math.Float32bits(m.perSecond))
+		b = m.append(b)
 	}
+	b = f.depth.append(b)
 	return inUse, meta.AppendFigures(b, f.bytes, &f.stats)
 }
 
@@ -52,8 +52,9 @@ func (form figuresForm) read(b []byte) (f figures) {
 		r := wire.NewReader(b)
 		f.counted, f.bytesLeft, f.growthBytes, f.load, f.sampled = true, r.Int(), r.Int(), r.Int(), time.Duration(r.Int())
 		for i := range f.meters {
-			f.meters[i] = meter{uint32(r.Uint()), math.Float32frombits(uint32(r.Uint()))}
+			f.meters[i] = readMeter(r)
 		}
+		f.depth = readMeter(r)
 		f.bytes, f.stats = meta.ReadFigures(r.Take(r.Len()))
 	}
 	return f

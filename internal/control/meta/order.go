@@ -31,7 +31,7 @@ var measures = map[string]func(Rank) float64{
 	"consumers":    func(r Rank) float64 { return float64(r.Stats.Consumers) },
 	"publish-rate": func(r Rank) float64 { return r.PublishRate },
 	"deliver-rate": func(r Rank) float64 { return r.DeliverRate },
-	"growth":       func(r Rank) float64 { return r.Sum().Growth() },
+	"growth":       func(r Rank) float64 { return r.TallyRates.Growth },
 	"age": func(r Rank) float64 {
 		const never = 1 << 53 // for an empty queue
 		return -float64(cmp.Or(r.Stats.OldestUnixMillis, never))
@@ -164,16 +164,14 @@ type Sum struct {
 	Partial bool
 }
 
-// TallyRates are acks and redeliveries a second. They are zero before version.Third.
-type TallyRates struct{ Ack, Redeliver float64 }
-
-func (r TallyRates) plus(o TallyRates) TallyRates {
-	return TallyRates{r.Ack + o.Ack, r.Redeliver + o.Redeliver}
+// TallyRates are acks and redeliveries a second, and the change in the number of messages. The first two are zero before version.Third.
+type TallyRates struct {
+	Ack, Redeliver float64
+	Growth         float64 `cbor:",omitzero"`
 }
 
-// Growth is the messages that come each second, less those that go. A redelivery takes none away unless it is acknowledged.
-func (s Sum) Growth() float64 {
-	return s.PublishRate - max(s.DeliverRate-s.TallyRates.Redeliver, s.TallyRates.Ack)
+func (r TallyRates) plus(o TallyRates) TallyRates {
+	return TallyRates{r.Ack + o.Ack, r.Redeliver + o.Redeliver, r.Growth + o.Growth}
 }
 
 // Plus returns the sum of two.

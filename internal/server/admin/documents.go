@@ -127,7 +127,7 @@ func newQueue(q meta.QueueStatus, down []string) Queue {
 		}
 	}
 	if !q.Uncounted {
-		doc.Counts = &Counts{q.Stats.Ready, q.Stats.Unacked, q.Stats.Consumers, rabbit.OldestSeconds(q), meta.RankOf(q).Sum().Growth(), q.Stats.Dead}
+		doc.Counts = &Counts{q.Stats.Ready, q.Stats.Unacked, q.Stats.Consumers, rabbit.OldestSeconds(q), q.TallyRates.Growth, q.Stats.Dead}
 	}
 	return doc
 }

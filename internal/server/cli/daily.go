@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -42,7 +43,7 @@ func consumers() *cobra.Command {
 }
 
 func connections() *cobra.Command {
-	closeCmd := &cobra.Command{Use: "close CONNECTION | --user USER", Short: "Close a connection, or all of a user's", Args: cobra.MaximumNArgs(1)}
+	closeCmd := &cobra.Command{Use: "close CONNECTION | --user USER", Short: "Close a connection, by its name or its client ID, or all of a user's", Args: cobra.MaximumNArgs(1)}
 	user := closeCmd.Flags().String("user", "", "close every connection of this `USER`")
 	reason := closeCmd.Flags().String("reason", "closed by an operator", "the `TEXT` that the client is told")
 	_ = closeCmd.Flags().SetAnnotation("user", typedOnly, nil)
@@ -59,9 +60,37 @@ func connections() *cobra.Command {
 			case *user != "":
 				return o.edit(http.MethodDelete, apiPath("connections", "username", *user)+query, nil, "Closed the connections of user %q.", *user)
 			}
-			return o.edit(http.MethodDelete, apiPath("connections", args[0])+query, nil, "Closed connection %q.", args[0])
+			name, err := o.findConnection(args[0])
+			if err != nil {
+				return err
+			}
+			return o.edit(http.MethodDelete, apiPath("connections", name)+query, nil, "Closed connection %q.", name)
 		}),
 	)
+}
+
+// findConnection takes a connection's name, which is a pair of addresses, or else the client ID or name that its client gave.
+func (o *operator) findConnection(given string) (name string, _ error) {
+	if strings.Contains(given, " -> ") {
+		return given, nil
+	}
+	var all []rabbit.Connection
+	if err := o.get(o.ctx, apiPath("connections")+"?columns=name,user_provided_name", &all); err != nil {
+		return "", err
+	}
+	var names []string
+	for _, c := range all {
+		if c.GivenName == given {
+			names = append(names, c.Name)
+		}
+	}
+	switch len(names) {
+	case 0:
+		return given, nil // The node words the refusal.
+	case 1:
+		return names[0], nil
+	}
+	return "", exitf(exitRefused, "%d connections call themselves %q, so give one of their names: %s", len(names), given, list(names))
 }
 
 func purge() *cobra.Command {

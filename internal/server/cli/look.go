@@ -318,7 +318,7 @@ func (o *operator) printExplained(doc admin.Explained) {
 	t.end()
 	if doc.Drops != nil {
 		o.printf("\n")
-		o.printDrops(*doc.Drops)
+		o.printDrops(*doc.Drops, "", "")
 	}
 	if len(doc.Recent) > 0 {
 		o.printf("\nRecently:\n")

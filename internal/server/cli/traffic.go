@@ -20,7 +20,8 @@ func drops() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "drops [TEXT]", Short: "Find missing messages: show which queues and exchanges dropped some, why, and for which client", Args: cobra.MaximumNArgs(1),
 		Long: `Show the messages that left a queue or an exchange without an acknowledgement, the latest first.
-TEXT selects the queues and exchanges that have it in their name. Deleted queues are listed too.
+TEXT selects the rows that have it in their name, reason, last routing key or last client. Deleted queues are listed too.
+A list that --limit cuts still ends with the largest losses.
 
 DROPPED messages are gone. DEAD-LETTERED ones were kept for a dead-letter exchange or the quarantine,
 and queues in which some still wait are listed below the table.
@@ -35,11 +36,26 @@ REFUSED ones were returned or nacked, so their publisher could know.`,
 		if err := o.get(o.ctx, "/v1/drops?"+query.Encode(), &doc); err != nil {
 			return err
 		}
-		return o.show(doc, func() { o.printDrops(doc) })
+		return o.show(doc, func() { o.printDrops(doc, vhost, strings.Join(args, "")) })
 	})
 }
 
-func (o *operator) printDrops(doc admin.Drops) {
+// noDrops says what an empty list covers.
+func noDrops(doc admin.Drops, vhost, search string) string {
+	scope := ""
+	if vhost != "" {
+		scope = fmt.Sprintf(" in vhost %q", vhost)
+	}
+	if !doc.CompleteSince.IsZero() {
+		scope += " since " + moment(doc.CompleteSince)
+	}
+	if search != "" {
+		return fmt.Sprintf("No row%s has %q in its name, reason, last routing key or last client. A row keeps only its last key and client, so search for the exchange too.", scope, search)
+	}
+	return fmt.Sprintf("No message was counted as dropped, dead-lettered or refused%s.", scope)
+}
+
+func (o *operator) printDrops(doc admin.Drops, vhost, search string) {
 	t := newTable(o.out, "VHOST", "WHERE", "REASON", "DROPPED", "DEAD-LETTERED", "REFUSED", "FIRST", "LAST", "LAST KEY", "LAST CLIENT")
 	var meanings []string
 	isExplained := map[string]bool{}
@@ -56,7 +72,7 @@ func (o *operator) printDrops(doc admin.Drops) {
 	}
 	t.end()
 	if len(doc.Drops) == 0 {
-		o.printf("No message was dropped, dead-lettered or refused.\n")
+		o.printf("%s\n", noDrops(doc, vhost, search))
 	} else {
 		o.printf("\n  %s\n\n", strings.Join(meanings, "\n  "))
 	}
@@ -64,7 +80,7 @@ func (o *operator) printDrops(doc admin.Drops) {
 		o.printf("WAITING: %s in queue %s, not yet passed on. If they stay, their target is full, unavailable or missing.\n", count(w.Dead, "dead letter", "dead letters"), printable(w.String()))
 	}
 	if doc.HasMore {
-		o.printf("There are more: raise --limit, or give a name.\n")
+		o.printf("These are only the latest and the largest: raise --limit, or give a name.\n")
 	}
 	if !doc.CompleteSince.IsZero() {
 		o.printf("The counts are complete since %s, when a node last started, left or forgot old counts.\n", moment(doc.CompleteSince))

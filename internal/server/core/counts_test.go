@@ -46,3 +46,19 @@ func TestAQueueThatLosesItsMajorityWithTheMetadatasLeaderIsNotSaidToBeEmpty(t *t
 		}
 	})
 }
+
+func TestStatusDoesNotCountTheMetadataAsAQueue(t *testing.T) {
+	eachSeed(t, 3, func(r *rig) {
+		here := r.metadataLeader()
+		r.declare(here, "q")
+		r.converge(here)
+		r.crash(except(r.nodes, here)[0])
+		r.RunFor(20 * time.Second)
+		waits := call(r, here, here.Feed.Status).Waiting
+		for _, want := range []string{"queues with a copy on a node that is down: 1", "the metadata has a copy on a node that is down"} {
+			if !slices.Contains(waits, want) || slices.Contains(waits, meta.WaitingForQueues+": 2") {
+				r.Errorf("with one queue, the cluster waits for %q", waits)
+			}
+		}
+	})
+}

@@ -1,11 +1,13 @@
 package core
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/disk/memdisk"
+	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 )
@@ -25,6 +27,12 @@ func TestAnOutdatedClusterFinalizesItselfOnceEveryNodeIsUpgraded(t *testing.T) {
 		status := call(r, here, here.Feed.Status)
 		if waits := strings.Join(status.Waiting, "; "); status.Version.Active != version.Third || !strings.Contains(waits, "this release too: "+late.name) {
 			r.Fatalf("beside an older node the cluster has version %d, and waits for %q", status.Version.Active, waits)
+		}
+		isClosed := func(w health.Warning) bool {
+			return w.Code == health.NoNodeOpen && strings.Contains(w.Message, late.name)
+		}
+		if !slices.ContainsFunc(status.Warnings, isClosed) {
+			r.Errorf("no client is admitted, and the warnings are %v", status.Warnings)
 		}
 		if speaks := here.SpeakableVersions(); speaks.Has(version.Supported.Newest - 1) {
 			r.Errorf("an outdated node offers its peers the versions %v", speaks)

@@ -149,7 +149,7 @@ func (c *Cluster) Status(done func(*meta.Status, error)) {
 
 func (c *Cluster) describe(q *meta.Queue) meta.QueueStatus {
 	s := meta.QueueStatus{VHost: q.VHost, Name: q.Name, Desired: c.names(q.Desired), Voters: c.names(voters(q)), State: "settled",
-		Bytes: QueueBytes, PublishRate: 2.5, Stats: queue.Stats{Ready: 5, Unacked: 2, Consumers: 1}, Record: q, Members: q.Holders(),
+		Bytes: QueueBytes, PublishRate: 2.5, TallyRates: meta.TallyRates{Growth: 2.5}, Stats: queue.Stats{Ready: 5, Unacked: 2, Consumers: 1}, Record: q, Members: q.Holders(),
 		Policies: c.state.VHosts.PolicySets().Apply(q)}
 	lists, isRecovered := c.unheard[q.Group]
 	switch s.Leader = s.Voters[0]; {
@@ -161,7 +161,7 @@ func (c *Cluster) describe(q *meta.Queue) meta.QueueStatus {
 		s.State = "degraded"
 	}
 	if c.faults.Uncounted {
-		s.Bytes, s.PublishRate, s.Stats, s.Uncounted = 0, 0, queue.Stats{}, true
+		s.Bytes, s.PublishRate, s.TallyRates, s.Stats, s.Uncounted = 0, 0, meta.TallyRates{}, queue.Stats{}, true
 	}
 	if s.MayHaveStrayed = c.faults.Rewound; c.faults.Electing {
 		s.State, s.Reason, s.Leader = "pending", "", ""

@@ -29,7 +29,7 @@ func (a *API) accessRoutes() []web.Route {
 				return nil, err
 			}
 			show := func(v VHost) shownVHost {
-				return a.showVHost(v, meters.addTo(newFlow(sums[v.Name], nil, nil), v.Name))
+				return a.showVHost(v, meters.addTo(newFlow(meters.recount(sums[v.Name], v.Name), nil, nil), v.Name))
 			}
 			return streaming(r, converted(listOf(vhostsOf(d)), show), func(v shownVHost) string { return v.Name })
 		})),

@@ -118,18 +118,21 @@ func (a *API) overview(r *http.Request) (any, error) {
 	for _, sum := range sums {
 		all = all.Plus(sum)
 	}
-	shown, err := a.sampled(r, subject, all)
+	meters, err := a.Counter().ofVHosts(r)
 	if err != nil {
 		return nil, err
 	}
-	meters, err := a.Counter().ofVHosts(r)
+	shown, err := a.sampled(r, meters.subject(subject), meters.recount(all, ""))
 	if err != nil {
 		return nil, err
 	}
 	shown = meters.addTo(shown, "")
 	counts, stats := object{"queues": all.Queues, "exchanges": t.exchanges, "connections": t.connections}, any(object{})
 	if !all.Partial {
-		counts["consumers"], stats = all.Stats.Consumers, shown.Stats
+		counts["consumers"] = all.Stats.Consumers
+	}
+	if shown.Stats != nil {
+		stats = shown.Stats
 	}
 	return columns[object](r)(object{
 		"product_name": "Drover", "product_version": a.Version,

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/traffic"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
 
@@ -141,9 +142,26 @@ func (m vhostMeters) sum(vhost string) (sum traffic.Figures) {
 	return sum
 }
 
-// addTo adds the Routing of one vhost, or with "" of all.
+// recount puts what clients have done in place of a sum's counts of messages, as RabbitMQ has them for a vhost or the cluster.
+// Queues count each copy of a message, and take their counts along when they end.
+func (m vhostMeters) recount(s meta.Sum, vhost string) meta.Sum {
+	f := m.sum(vhost)
+	s.Stats.Published, s.PublishRate = f.Totals[traffic.Publishes], f.Rates[traffic.Publishes]
+	s.Stats.Delivered, s.DeliverRate = f.Totals[traffic.Deliveries], f.Rates[traffic.Deliveries]
+	s.Stats.Extra.Acks, s.TallyRates.Ack = f.Totals[traffic.Acks], f.Rates[traffic.Acks]
+	s.Stats.Extra.Redeliveries, s.TallyRates.Redeliver = f.Totals[traffic.Redeliveries], f.Rates[traffic.Redeliveries]
+	return s
+}
+
+// subject keeps the readings that were taken without meters in a history of their own.
+func (m vhostMeters) subject(of any) any { return [2]any{of, m != nil} }
+
+// addTo adds the Routing of one vhost, or with "" of all. If the meters were not asked for, it leaves all their keys out.
 func (m vhostMeters) addTo(t flow, vhost string) flow {
-	if f := m.sum(vhost); m != nil && t.Stats != nil {
+	if m == nil {
+		t.Stats = nil
+	}
+	if f := m.sum(vhost); t.Stats != nil {
 		t.Stats.Routing = &Routing{
 			f.Totals[traffic.Confirms], rate{Rate: f.Rates[traffic.Confirms]},
 			f.Totals[traffic.DroppedUnroutable], rate{Rate: f.Rates[traffic.DroppedUnroutable]},

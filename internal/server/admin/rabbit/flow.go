@@ -20,7 +20,7 @@ type flow struct {
 	Stats *messageStats `json:"message_stats,omitempty"`
 }
 
-// Lengths have rates of change that leave out what expires or is purged.
+// Lengths count messages.
 type Lengths struct {
 	Messages        int  `json:"messages"`
 	Ready           int  `json:"messages_ready"`
@@ -80,8 +80,8 @@ func newFlow(now meta.Sum, ofLengths, ofRates []reading) flow {
 	return flow{
 		&Lengths{
 			s.Ready + s.Unacked, s.Ready, s.Unacked, s.Dead,
-			newRate(now, ofLengths, func(s meta.Sum) (int64, float64) { return int64(s.Stats.Ready + s.Stats.Unacked), s.Growth() }),
-			newRate(now, ofLengths, func(s meta.Sum) (int64, float64) { return int64(s.Stats.Ready), s.Growth() }),
+			newRate(now, ofLengths, func(s meta.Sum) (int64, float64) { return int64(s.Stats.Ready + s.Stats.Unacked), s.TallyRates.Growth }),
+			newRate(now, ofLengths, func(s meta.Sum) (int64, float64) { return int64(s.Stats.Ready), s.TallyRates.Growth }),
 			newRate(now, ofLengths, func(s meta.Sum) (int64, float64) { return int64(s.Stats.Unacked), 0 }),
 		},
 		&messageStats{

@@ -30,12 +30,3 @@ func TestAHistoryKeepsAnHourOfTheLatestSubjects(t *testing.T) {
 		t.Errorf("a subject that nobody had asked for lately still has %d readings", len(readings))
 	}
 }
-
-func TestOnlyRedeliveriesThatAreAcknowledgedShrinkAQueue(t *testing.T) {
-	for acks, want := range map[float64]float64{0: 0, 40: -40} {
-		sum := meta.Sum{DeliverRate: 40, TallyRates: meta.TallyRates{Ack: acks, Redeliver: 40}}
-		if got := newFlow(sum, nil, nil).MessagesDetails.Rate; got != want {
-			t.Errorf("with %v acks a second it grows by %v", acks, got)
-		}
-	}
-}

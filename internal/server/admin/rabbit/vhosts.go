@@ -92,7 +92,7 @@ func (a *API) getVHost(r *http.Request, d *meta.Definitions) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	t, err := a.sampled(r, v.Name, sums[v.Name])
+	t, err := a.sampled(r, meters.subject(v.Name), meters.recount(sums[v.Name], v.Name))
 	return tagged(columns[shownVHost](r)(a.showVHost(v, meters.addTo(t, v.Name))), d.FingerprintOf(v.Name)), err
 }
 

@@ -72,7 +72,7 @@ paths:
       parameters:
         - {name: vhost, in: query, schema: {type: string}}
         - {name: name, in: query, description: The whole name of a queue or an exchange., schema: {type: string}}
-        - {name: search, in: query, description: "Part of it, in any case.", schema: {type: string}}
+        - {name: search, in: query, description: "Part of that name, the reason, the last routing key or the last client, in any case.", schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, default: 100, maximum: 1000}}
       responses:
         "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/Drops"}}}}
@@ -689,7 +689,7 @@ components:
         deliver_rate: {type: number}
         down: {$ref: "#/components/schemas/Names", description: Those of its nodes that are down.}
         messages_dlx: {type: integer, description: Dead letters that it has yet to pass on. They are neither ready nor unacknowledged.}
-        growth_rate: {type: number, description: "Messages that come each second, less those that consumers take. It is left out if the queue is uncounted."}
+        growth_rate: {type: number, description: "The change in the number of messages, a second. It is left out if the queue is uncounted."}
         messages_ready: {type: integer}
         messages_unacknowledged: {type: integer}
         consumers: {type: integer}

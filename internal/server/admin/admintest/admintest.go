@@ -326,8 +326,13 @@ func (local) Clients(_ context.Context, q gateway.Query) (found rabbit.Clients, 
 	return found, nil
 }
 
-func (local) Traffic(context.Context, traffic.Query) ([]traffic.Answer, []string, error) {
-	return nil, nil, nil
+func (local) Traffic(_ context.Context, q traffic.Query) ([]traffic.Answer, []string, error) {
+	if q.Subject != traffic.OfVHosts || !q.Covers("/") {
+		return nil, nil, nil
+	}
+	row := traffic.Row{Name: traffic.Name{VHost: "/"}}
+	row.Rates[traffic.Publishes] = 7.5
+	return []traffic.Answer{{Rows: []traffic.Row{row}}}, nil, nil
 }
 
 func (local) Totals(context.Context) ([]traffic.Totals, error) { return nil, nil }

@@ -256,7 +256,7 @@ func (f *Forwarder) routableEnd() uint64 {
 	flow := f.source.Outflow()
 	end := min(flow.Line().End, f.plan.next+uint64(f.loader.lettersMax))
 	switch {
-	case f.plan.wholeBytes >= planBytesMax:
+	case f.plan.isFull():
 		return 0
 	case !flow.IsFixed():
 		return min(end, flow.Line().HeadFrom+uint64(f.loader.lettersAtHand))

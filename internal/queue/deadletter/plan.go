@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// planBytesMax is the size of a plan at which no further letters are routed.
+	// planBytesMax is the size of a plan at which no further letters are routed, beyond what the targets of one letter take.
 	planBytesMax = 4 << 20
+	// targetBytes is more than a target's cursor takes beside its name, and so is its record in had, while each has one run of letters.
+	targetBytes = 64
 	// cursorsMax is how many cursors a plan may have before it forgets those that have no letters.
 	cursorsMax = 4096
 )
@@ -40,6 +42,20 @@ type plan struct {
 	// wholeBytes is its size, and wholeWaiting what waiting gave, when it was last written whole.
 	wholeBytes   int
 	wholeWaiting uint64
+	// routeBytes is the most that the targets of one letter have taken. That does not count, or one letter
+	// that waits for one of very many targets would stop all later ones.
+	routeBytes int
+}
+
+func (p *plan) isFull() bool { return p.wholeBytes >= planBytesMax+p.routeBytes }
+
+// noteRoute is told of each letter's targets.
+func (p *plan) noteRoute(targets []Target) {
+	bytes := 0
+	for _, t := range targets {
+		bytes += 2 * (len(t.Name) + targetBytes)
+	}
+	p.routeBytes = max(p.routeBytes, bytes)
 }
 
 func newPlan() *plan { return &plan{byGroup: map[ident.Group]*cursor{}, had: map[string]*set{}} }
@@ -97,7 +113,7 @@ func (p *plan) prune() *roaring64.Bitmap {
 // amend returns how much of the stored plan to keep, and a record to append to that. The first record has the whole
 // plan, and each later one some changes. They are replaced by one once they have doubled the size, or may have made room in a full plan.
 func (p *plan) amend(storedBytes int) (keptBytes uint64, record []byte) {
-	mayHaveRoom := p.wholeBytes >= planBytesMax && p.waiting() <= p.wholeWaiting/8*7
+	mayHaveRoom := p.isFull() && p.waiting() <= p.wholeWaiting/8*7
 	isWhole := storedBytes >= 2*p.wholeBytes || mayHaveRoom
 	if isWhole {
 		p.prune()

@@ -74,3 +74,23 @@ func TestAFullPlanHasRoomAgainOnceSomeLettersHaveLeft(t *testing.T) {
 		t.Errorf("it still takes %d bytes", o.wholeBytes)
 	}
 }
+
+func TestALetterThatWaitsForOneOfVeryManyTargetsFillsNoPlan(t *testing.T) {
+	o := outbox{plan: newPlan()}
+	var targets []Target
+	for i := range 60_000 {
+		targets = append(targets, Target{Name: fmt.Sprintf("%060d", i), Group: ident.Group(1<<40 + i)})
+	}
+	for ; o.next < 3; o.next++ {
+		o.noteRoute(targets)
+		o.cursor(targets[0]).owed.put(o.next, true)
+		for _, to := range targets[1:] {
+			o.hadBy(to.Name).put(o.next, true)
+			o.cursor(to).owed.put(o.next+1, true)
+		}
+		o.commit()
+	}
+	if o.wholeBytes < planBytesMax || o.isFull() {
+		t.Errorf("it takes %d bytes, and is full: %t", o.wholeBytes, o.isFull())
+	}
+}

@@ -128,6 +128,7 @@ func (f *Forwarder) route(l *letter, s standing, targets []Target, routes *Route
 			shrunk[from] = position
 		}
 	}
+	p.noteRoute(targets)
 	for _, t := range targets {
 		l.noteTarget(t.Name)
 		if c := p.byGroup[t.Group]; c != nil {

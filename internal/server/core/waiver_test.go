@@ -144,3 +144,38 @@ func TestACopyWithNoRoomToBeSetAsideIsListedAndCanBeDeleted(t *testing.T) {
 		r.await("its erasure", func() bool { return givenUp.Raft.Replica(q.Group) != old })
 	})
 }
+
+// The copies that go on have no metadata, and the one that was given up has.
+func TestAQueueServesAfterAWaiverOnlyOnceTheMetadataKnowsOfThat(t *testing.T) {
+	eachSeed(t, 9, func(r *rig) {
+		q := r.declareApartFromTheMetadata()
+		copies, _ := r.holders(q.Group)
+		givenUp, old, third := copies[0], copies[1], copies[2]
+		restore := backUp(old)
+		r.island = map[string]bool{givenUp.name: true, old.name: true}
+		r.RunFor(5 * time.Second)
+		r.deleteAsAClient(givenUp, q, false)
+		r.RunFor(100 * time.Millisecond)
+		givenUp.loop.Pause()
+		r.crash(old)
+		restore()
+		givenUp.cut, r.island = true, nil
+		r.start(old)
+		r.RunFor(10 * time.Second)
+		r.island = map[string]bool{old.name: true, third.name: true}
+		r.proceedWithout(third, givenUp)
+		living := r.client(third, q)
+		first := living.send("a")
+		r.RunFor(10 * time.Second)
+		err, isAnswered := living.fates[first]
+
+		late := r.client(givenUp, q)
+		second := late.send("b")
+		givenUp.cut = false
+		givenUp.loop.Resume()
+		r.RunFor(5 * time.Second)
+		if isAnswered && err == nil && late.fates[second] == session.ErrGone {
+			r.Error("a publish is told that the queue is gone, after that has confirmed an earlier one")
+		}
+	})
+}

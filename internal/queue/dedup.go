@@ -149,6 +149,13 @@ func (s *seenIDs) remembers(e *env, id *digest) bool {
 	return s.hasSince(id, e.nowMillis-int64(e.settings.Dedup.WindowMillis))
 }
 
+// mayHaveForgotten reports whether an ID may have been pushed out before its window has ended. Any new message may then be a repeat.
+// Such an ID is older than all that are left, so none of those has expired either.
+func (s *seenIDs) mayHaveForgotten(e *env) bool {
+	d := &e.settings.Dedup
+	return e.isSeventh && s.len >= int(d.IDsMax) && s.oldestMillis() > e.nowMillis-int64(d.WindowMillis)
+}
+
 // remembersVetted is remembers for the IDs in the Data of a Vet. It may be called on nil.
 func (s *seenIDs) remembersVetted(e *env, ids []byte) bool {
 	for r := wire.NewReader(ids); s != nil && r.Len() > len(digest{}); {

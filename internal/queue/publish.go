@@ -28,6 +28,9 @@ func (q *Queue) publish(c *Command, at *origin) Code {
 		q.noteLeft(traffic.Duplicate, traffic.Dropped, 1)
 		return OK
 	}
+	if at.hasID && c.isFromPublisher() && q.seen.mayHaveForgotten(e) {
+		c.Options |= MayRepeat
+	}
 	before := q.store.ready.published
 	code := q.add(c, at)
 	if at.hasID && !isKnown && q.store.ready.published > before {

@@ -142,7 +142,7 @@ func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (
 		_, choosesOne := x.Table.(chooser)
 		matched := w.visit(x)
 		w.noteDisplacing(&x, matched, choosesOne)
-		r.IsBroadcast = r.IsBroadcast || matched && broadcasts(x.Table)
+		r.IsBroadcast = r.IsBroadcast || matched && Broadcasts(x.Table)
 		switch {
 		case !x.HasAlternate:
 			r.HasFallback = r.HasFallback || matched && choosesOne && !x.AlternateGetsAll
@@ -168,8 +168,8 @@ func (w *Walker) Walk(exchange string, keys []string, h amqp.Header, f Finder) (
 	return r, true
 }
 
-// broadcasts reports whether an exchange is of a type whose publishers address no queue in particular.
-func broadcasts(t Table) bool {
+// Broadcasts reports whether an exchange is of a type whose publishers address no queue in particular.
+func Broadcasts(t Table) bool {
 	switch t.(type) {
 	case *fanout, *topic, *headers:
 		return true

@@ -102,11 +102,12 @@ type SeenQueue struct {
 // Seen returns the condition that holds for as long as the queue has its name and its owner.
 func (q *Queue) Seen() SeenQueue { return SeenQueue{q.Group, q.Owner} }
 
-func (t *QueueTable) checkSeen(seen SeenQueue, name Name) *Error {
+// checkSeen may also refuse a queue whose seal may be on its way. The node must then ask that queue itself.
+func (t *QueueTable) checkSeen(seen SeenQueue, name Name, mindsDeleters bool) *Error {
 	if seen.Group == 0 {
 		return nil
 	}
-	if q := t.Lookup(name); q == nil || q.HasEnded() || q.Seen() != seen {
+	if q := t.Lookup(name); q == nil || q.HasEnded() || q.Seen() != seen || mindsDeleters && q.Deleters > 0 {
 		return Errorf(Unexpected, "queue '%s' in vhost '%s' has changed since it was read", name.Name, name.VHost)
 	}
 	return nil
@@ -122,7 +123,7 @@ func (s *State) checkCondition(cmd Command) *Error {
 	}
 	switch c := cmd.(type) {
 	case Bind:
-		return s.Queues.checkSeen(c.If, Name{c.Binding.VHost, c.Binding.Destination})
+		return s.Queues.checkSeen(c.If, Name{c.Binding.VHost, c.Binding.Destination}, s.Upgrade.Active >= version.Seventh)
 	case DeleteExchange:
 		if x := s.VHosts.exchange(Name{c.VHost, c.Name}); x != nil && s.Upgrade.Active >= version.Fourth {
 			return c.If.check("exchange '"+c.Name+"'", true, x.Fingerprint)

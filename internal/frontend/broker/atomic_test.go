@@ -217,7 +217,7 @@ func TestACommitThatIsTooLargeToBeAtomicSaysWhatItHasLeft(t *testing.T) {
 	for fault, want := range map[string]struct {
 		answer string
 		stored int
-	}{"full target": {partial, 2}, "job lost before": {"had no effect", 0}, "job lost meanwhile": {partial, 2}, "silent source": {partial, 2}} {
+	}{"full target": {partial, 2}, "job lost before": {"had no effect", 0}, "job lost meanwhile": {"had no effect", 0}, "silent source": {"had no effect", 0}} {
 		r := newRig(t)
 		a := newBiller(r, nil, "1")
 		a.durable("full", amqp.Table{"x-max-length": 0, "x-overflow": "reject-publish"})

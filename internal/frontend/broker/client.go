@@ -11,15 +11,17 @@ type channelClient struct{ ch *Channel }
 
 func (ch *Channel) client() channelClient { return channelClient{ch} }
 
-func (c channelClient) Refuse(err *amqp.Error)                           { c.ch.refusePublish(err) }
-func (c channelClient) LimitsKeys() bool                                 { return c.ch.conn.limitsKeys() }
-func (c channelClient) Answered(msg publisher.Message, f publisher.Fate) { c.ch.answered(msg, f) }
-func (c channelClient) Progressed()                                      { c.ch.progressed() }
-func (c channelClient) Abandoned() bool                                  { return c.ch.conn.isLongGone() }
-func (c channelClient) IsConnected() bool                                { return !c.ch.conn.closed.begun }
-func (c channelClient) IsClosing() bool                                  { return c.ch.closed.begun }
-func (c channelClient) HasEnded() bool                                   { return c.ch.hasEnded() }
-func (c channelClient) EndCommit(err *amqp.Error, source ident.Group)    { c.ch.endCommit(err, source) }
+func (c channelClient) Refuse(err *amqp.Error) { c.ch.refusePublish(err) }
+func (c channelClient) LimitsKeys() bool       { return c.ch.conn.limitsKeys() }
+func (c channelClient) Answered(msg publisher.Message, f publisher.Fate) {
+	c.ch.answeredByQueues(msg, f)
+}
+func (c channelClient) Progressed()                                   { c.ch.progressed() }
+func (c channelClient) Abandoned() bool                               { return c.ch.conn.isLongGone() }
+func (c channelClient) IsConnected() bool                             { return !c.ch.conn.closed.begun }
+func (c channelClient) IsClosing() bool                               { return c.ch.closed.begun }
+func (c channelClient) HasEnded() bool                                { return c.ch.hasEnded() }
+func (c channelClient) EndCommit(err *amqp.Error, source ident.Group) { c.ch.endCommit(err, source) }
 
 func (c channelClient) Forbids(msg publisher.Message, topicExchanges []string) *amqp.Error {
 	return c.ch.acceptor.forbids(msg, topicExchanges)

@@ -64,7 +64,7 @@ func (n *counts) answered(msg *publisher.Message, f publisher.Fate) {
 		return
 	}
 	switch {
-	case f == publisher.Saved && msg.Terms.Options&queue.IsResult != 0:
+	case f == publisher.Saved && msg.Committing && msg.Terms.Options&queue.IsResult != 0:
 		return // A transaction has sent it twice: to ask its queues, and now to store it.
 	case f == publisher.Saved, f == publisher.Unroutable && msg.IsRetained:
 		n.AddForExchange(msg.Exchange, msg.SizeBytes, traffic.Routed)

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"testing"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
@@ -33,4 +34,22 @@ func TestADelayedRepeatIsDroppedWhenItIsDue(t *testing.T) {
 	}
 	r.settle()
 	r.wantQueue("q", "1", "2")
+}
+
+func TestAQueueThatHasForgottenAnIDWithinItsWindowFlagsWhatMayBeARepeat(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.durable("q", amqp.Table{"x-message-deduplication": true, "x-message-deduplication-size": 2, "x-message-deduplication-window": 60_000})
+	send := func(ids ...string) {
+		for _, id := range ids {
+			a.sendWith("", "q", id, amqp.Properties{Headers: amqp.Table{queue.DedupHeader: id}})
+		}
+		r.settle()
+	}
+	send("1", "2", "3", "1", "3")
+	a.send("", "q", "without an ID")
+	r.wantQueue("q", "1", "2", "3*", "1*", "without an ID")
+	r.world.RunFor(time.Minute)
+	send("4")
+	r.wantQueue("q", "4")
 }

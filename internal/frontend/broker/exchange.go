@@ -10,6 +10,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/router"
+	"github.com/drover-mq/drover/internal/queue"
 )
 
 // reservedPrefix starts the names that only the broker may give.
@@ -197,10 +198,23 @@ func (t *topology) changeQueueBinding(name string, cmd meta.Command, done func(*
 			done(err)
 		}
 	}
-	lookUpFirst := func() {
-		t.useCurrentQueue(name, 0, refuse, func(*meta.Queue, func(error)) { t.command(cmd, done) })
-	}
 	bind, binds := cmd.(meta.Bind)
+	lookUpFirst := func() {
+		t.useCurrentQueue(name, 0, refuse, func(q *meta.Queue, failed func(error)) {
+			if !binds || q.Deleters == 0 {
+				t.command(cmd, done)
+				return
+			}
+			// The seal of a delete that was abandoned may be on its way. This use of the queue ends its claim.
+			t.b.node.Handle(q).Stats(func(_ queue.Stats, err error) {
+				if err != nil {
+					failed(err)
+				} else {
+					t.command(cmd, done)
+				}
+			})
+		})
+	}
 	q, isCached := t.b.node.Metadata.Cached(t.conn.vhost, name)
 	if !binds || !isCached || t.conn.lockedOutOf(q) {
 		lookUpFirst()

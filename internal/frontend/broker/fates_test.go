@@ -335,3 +335,34 @@ func TestACommitEndsHoweverManyOfItsSubscribersHaveGone(t *testing.T) {
 	}
 	r.wantQueue("out", "result")
 }
+
+func TestAnOrderlyLeavingInTheSameEntryHidesNoFailure(t *testing.T) {
+	r := newRig(t)
+	failing, leaving := r.subscriber("a channel"), r.subscriber("nobody")
+	r.connect(0).send("", "q", "job")
+	r.settle()
+	failing.conn.Close(nil)
+	leaving.conn.Close(func() {})
+	r.wantQuarantineToHave(true)
+}
+
+func TestTheSealOfAnAbandonedDeleteDoesNotUndoABind(t *testing.T) {
+	for node := range 2 { // Only one has the queue's record.
+		r := newRig(t)
+		r.connect(0).durable("q", nil)
+		g := r.record("q").Group
+		send := func(number uint64, c queue.Command) {
+			op := queue.Op{Kind: queue.Batch, Gateway: 99, First: number, Commands: c.Append(nil), Format: c.Format()}
+			_ = r.groups[g].Propose(queue.EncodeEntry(0, []queue.Op{op}))
+			r.settle()
+		}
+		r.apply(meta.ExpectSeal{Group: g})
+		send(1, queue.Command{Verb: queue.Claim})
+		a := r.connect(node)
+		a.ok(a.bind(Binding{Source: "amq.fanout", Destination: "q"}))
+		send(2, queue.Command{Verb: queue.Seal, N: 1, Terms: queue.Terms{Options: queue.Closes}})
+		a.send("amq.fanout", "", "event")
+		r.settle()
+		r.wantQueue("q", "event")
+	}
+}

@@ -9,7 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 )
 
-// A message that went to the quarantine under version.Fourth without having been in a queue has a mark in place of the queue in which it died. The mark says who may read it.
+// A message that went to the quarantine without having been in a queue has a mark in place of the queue in which it died. The mark says who may read it.
 // No queue has such a name, so no move back can double a live job's result. See journal/bugs/subscribers-queue-opens-an-uncommitted-message.md.
 //
 // It is followed by the quoted name of each queue or delayed exchange to which it was going, or by * if those are unknown.

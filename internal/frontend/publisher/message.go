@@ -1,10 +1,13 @@
 package publisher
 
 import (
+	"strings"
+
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/control/feed"
 	"github.com/drover-mq/drover/internal/frontend/form"
+	"github.com/drover-mq/drover/internal/frontend/router"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -22,6 +25,12 @@ type Message struct {
 	asStored amqp.Message
 	// FoundFull says that its terms have RefuseIfFull, and that its queue has refused it for that reason.
 	FoundFull bool
+	// FoundAllFull says that length limits have refused it, and that no queue has it.
+	FoundAllFull bool
+	// IsAddressed says that it is neither a broadcast nor for a queue that a server has named, as replies are. It is set only with LastJob.
+	IsAddressed bool
+	// InPlaceOf is set if it stands in the quarantine for a message that had no route.
+	InPlaceOf *Message
 	// WasRefused says that its client has been told of an error in its route.
 	WasRefused bool
 	// MayOutliveExchange says that it was published in a transaction, to an auto-delete exchange with only temporary queues.
@@ -53,6 +62,8 @@ type Request struct {
 	// These are for such a message of a serial session: see the broker's lostresult.go.
 	Round                    *Round
 	HidesOutcome, NeedsRoute bool
+	// IsTraded says that it is being stored in exchange for a job: see the broker's trade.go.
+	IsTraded bool
 }
 
 // Fate is what became of a message.
@@ -117,6 +128,15 @@ func (msg *Message) markBroadcast(entrance *feed.Route, queues int) {
 	msg.Terms.Options &^= queue.IsBroadcast
 	if queues > 1 || entrance != nil && entrance.Exchange.Type == "fanout" {
 		msg.Terms.Options |= queue.IsBroadcast
+	}
+}
+
+// markAddressed follows the routing of a possible result. Its entrance is nil for the default exchange.
+func (msg *Message) markAddressed(entrance *feed.Route) {
+	if entrance == nil {
+		msg.IsAddressed = !strings.HasPrefix(form.View(msg.Payload.RoutingKey()), "amq.")
+	} else {
+		msg.IsAddressed = !routing.Broadcasts(router.TableOf(entrance).Table)
 	}
 }
 

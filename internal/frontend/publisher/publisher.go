@@ -159,6 +159,7 @@ type flight struct {
 	saved, failed bool
 	givenUp       bool // for want of an answer, or of room
 	mayBeSaved    bool // by a queue that has been deleted since
+	foundFull     bool
 	hasFallback   bool
 	charged       quota.Size // what it adds to a vhost that has a limit on that
 	itinerary
@@ -395,6 +396,9 @@ func (pb *Publisher) Route(r *router.Router, msg *Message, seq uint64, route *ro
 		pb.client.Refuse(err)
 	}
 	msg.markBroadcast(entrance, len(route.Queues))
+	if msg.LastJob != 0 {
+		msg.markAddressed(entrance)
+	}
 	return err == nil
 }
 
@@ -480,7 +484,7 @@ func (pb *Publisher) Confirm(id uint64, err error) {
 	case isOutage(err):
 		p.giveUp()
 	case err != session.ErrGone:
-		p.failed = true
+		p.failed, p.foundFull = true, p.foundFull || err == session.ErrRejected
 	case p.hasFallback:
 		pb.b.Bury(p.noteEnd(id))
 	}
@@ -535,6 +539,7 @@ func (p *flight) fate() Fate {
 
 func (pb *Publisher) answer(p *flight) {
 	msg, f := p.Message, p.fate()
+	msg.FoundAllFull = p.foundFull && !p.saved && !p.mayBeSaved
 	pb.noteStored(p)
 	pb.b.publishes.put(p)
 	pb.unanswered--

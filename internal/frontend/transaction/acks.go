@@ -19,20 +19,27 @@ var ErrAcksUnsaved = amqp.Errorf(amqp.PreconditionFailed,
 
 // AwaitAcks follows the settling of some deliveries. Its error is nil if their queues have applied that, or have gone.
 func AwaitAcks(acked []session.Delivery, done func(*amqp.Error)) {
+	checkQueues(acked, func(haveAllAnswered bool) {
+		if !haveAllAnswered || slices.ContainsFunc(acked, session.Delivery.Void) {
+			done(ErrAcksUnsaved)
+		} else {
+			done(nil)
+		}
+	})
+}
+
+// checkQueues is session.Delivery.Check for the queues of some deliveries.
+func checkQueues(deliveries []session.Delivery, done func(haveAllAnswered bool)) {
 	lastOf := map[ident.Group]session.Delivery{}
-	for _, d := range acked {
+	for _, d := range deliveries {
 		lastOf[d.Group()] = d
 	}
 	awaited, haveAllAnswered := 1+len(lastOf), true
 	checked := func(isAnswered bool) {
 		haveAllAnswered = haveAllAnswered && isAnswered
 		awaited--
-		switch {
-		case awaited > 0:
-		case !haveAllAnswered || slices.ContainsFunc(acked, session.Delivery.Void):
-			done(ErrAcksUnsaved)
-		default:
-			done(nil)
+		if awaited == 0 {
+			done(haveAllAnswered)
 		}
 	}
 	for _, g := range slices.Sorted(maps.Keys(lastOf)) {

@@ -49,7 +49,9 @@ type atomicCommit struct {
 	// Step 1 then stores the messages, step 2 has only the settlements, and this is the error if either fails.
 	partial *amqp.Error
 	// storesItself says that the source cannot take the messages. Step 1 is as usual, so that a refusal has no effect, and is then repeated with partial set.
-	storesItself, hasCheckedSource bool
+	storesItself bool
+	// hasCheckedSources says that the queues of all its deliveries have answered, if one command cannot carry the transaction.
+	hasCheckedSources bool
 	// hasPublished says that step 1 has begun.
 	hasPublished bool
 	// hasStoredItself says that it has been repeated.
@@ -91,6 +93,8 @@ func (a *atomicCommit) begin(need commitSize) {
 	switch {
 	case a.tx.hasLostADelivery():
 		a.end(ErrTakenBack)
+	case a.partial != nil && !a.hasCheckedSources:
+		a.checkSources(func() { a.begin(need) })
 	case a.partial != nil:
 		a.publish()
 	case a.tx.publisher.CouldNeverStore(need.stored.Bytes):
@@ -120,8 +124,11 @@ func (a *atomicCommit) advance() {
 		a.end(ErrTakenBack)
 	case ch.HasUnresolvedPublishes():
 		a.awaitsPublishes = true
-	case a.storesItself && a.partial == nil && !a.hasCheckedSource:
-		a.settled[0].Check(a.checkedSource)
+	case !a.hasCheckedSources && (a.storesItself || len(a.settled) < len(a.tx.removals)):
+		a.checkSources(func() {
+			a.awaitsPublishes = true
+			a.advance()
+		})
 	case a.storesItself && a.partial == nil:
 		a.storeAndSettle(errTooLarge)
 	default:
@@ -130,14 +137,23 @@ func (a *atomicCommit) advance() {
 	}
 }
 
-// checkedSource spares a wide commit the faults that its source has had before anything is stored.
-func (a *atomicCommit) checkedSource(isAnswered bool) {
-	if !isAnswered {
-		a.end(errNoSource)
-		return
+// checkSources spares a commit that takes several commands the faults that its sources have had before anything is stored.
+func (a *atomicCommit) checkSources(goOn func()) {
+	deliveries := make([]session.Delivery, len(a.tx.removals))
+	for i, s := range a.tx.removals {
+		deliveries[i] = s.Delivery
 	}
-	a.hasCheckedSource, a.awaitsPublishes = true, true
-	a.advance()
+	checkQueues(deliveries, func(haveAllAnswered bool) {
+		switch {
+		case !haveAllAnswered:
+			a.end(errNoSource)
+		case a.tx.ch.HasEnded():
+			a.end(errNotCommitted)
+		default:
+			a.hasCheckedSources = true
+			goOn()
+		}
+	})
 }
 
 // published follows the last answer of step 1.

@@ -1,0 +1,84 @@
+package broker
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/test/known"
+)
+
+func TestAFullQueueTakesOneResultForEachAckThatOvertakesItsRejection(t *testing.T) {
+	for steps, confirms := range map[string]string{
+		"fafafa": "+++", "fffaaa": "+++", "fa.ra.fa": "+++", "f.af.af.a": "---", "ffffaaa": "+++-", "afn.fa": "-+", "aaaf": "-", "fjaa": "+",
+	} {
+		t.Run(steps, func(t *testing.T) {
+			w := newJobSession(t, sender{}, nil)
+			w.wantLeft(steps, func(job int) bool { return isUnacked(steps, job) })
+			w.wantConfirms(confirms)
+			if stored := len(w.r.take("full")) + len(w.r.take("results")); stored != strings.Count(confirms, "+") {
+				t.Errorf("%d results are stored", stored)
+			}
+		})
+	}
+}
+
+func TestAWorkerThatLeavesAtOnceLosesNoJobToAFullQueue(t *testing.T) {
+	w := newJobSession(t, sender{}, nil)
+	w.work("fafa")
+	w.conn.Close(nil)
+	w.r.settle()
+	w.r.wantQueue("full", "result*", "result*")
+	w.r.wantQueue("jobs", "3*")
+}
+
+func TestAJMSSessionThatAcksJustAfterARefusalGetsItsJobAgain(t *testing.T) {
+	w := newJobSession(t, jmsPersistent, nil)
+	w.work("f")
+	w.r.world.RunFor(tradeWait / 2)
+	w.wantLeft("a.ra.ra", only(1))
+	w.r.wantQueue("full")
+}
+
+func TestASessionThatWaitsForItsOutcomesIsSoonToldAtOnce(t *testing.T) {
+	w := newJobSession(t, sender{}, nil)
+	w.work(strings.Repeat("f.", vainWaitsMax) + "f")
+	w.r.world.RunFor(tradeWait / 2)
+	w.wantConfirms(strings.Repeat("-", vainWaitsMax+1))
+}
+
+func TestAResultWithoutARouteIsKeptIfAnAckOvertakesItsRelease(t *testing.T) {
+	for _, c := range []struct{ exchange, key, then, keptFor string }{
+		{"amq.direct", "unbound", "a", uncommitted}, {"", "deleted", "a", "deleted"},
+		{"amq.direct", "unbound", ".a", ""}, {"amq.fanout", "", "a", ""}, {"amq.topic", "event", "a", ""}, {"", "amq.gen-reply", "a", ""},
+	} {
+		w := newJobSession(t, sender{}, nil)
+		w.transfer(c.exchange, c.key)
+		w.work(c.then + ".")
+		w.conn.Close(nil)
+		w.r.settle()
+		w.r.wantQueue("jobs", "2*", "3*")
+		wantStrings(t, "returned", w.returned, "result")
+		if c.keptFor == "" {
+			w.r.wantKept()
+			continue
+		}
+		d := w.r.connect(0).mustGet(meta.QuarantineQueue, true)
+		got := []string{string(d.Message.Exchange()), string(d.Message.RoutingKey()), string(d.Message.Body()), d.quarantinedFrom}
+		wantStrings(t, "the quarantine", got, c.exchange, c.key, "result", c.keptFor)
+	}
+}
+
+func TestALateAckDoesNotCountForAResultThatWasRefused(t *testing.T) {
+	known.Bug(t, "late-ack-follows-an-unread-rejection", "2 of 3 jobs are left")
+	w := newJobSession(t, sender{}, nil)
+	w.work("f")
+	w.r.world.RunFor(time.Second)
+	w.work("a.")
+	w.conn.Close(nil)
+	w.r.settle()
+	if kept := len(w.r.take("jobs")) + len(w.r.take("full")) + w.r.quarantined(); kept < 3 {
+		t.Errorf("%d of 3 jobs are left, or have a result", kept)
+	}
+}

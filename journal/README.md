@@ -172,6 +172,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [loans](loans.md) | room for retries on full disks, and at a vhost's limit |
 | [closed-queues](closed-queues.md) | a queue's name goes when it ends, and its log when it owes nothing; overturns lingering, abandoned queues, last fences and the keeping of failed commits |
 | [a-message-needs-a-reason-to-go](a-message-needs-a-reason-to-go.md) | a failure drops only a subscriber's copy of a broadcast; overturns the mark that kept a message, the second copy of a publish in doubt, and the drop of letters at a delete |
+| [a-result-in-exchange-for-its-job](a-result-in-exchange-for-its-job.md) | an ack of AMQP 1.0 that overtakes a refusal has one message stored for it |
 | [a-delivery-limit-never-drops](a-delivery-limit-never-drops.md) | a message past its limit goes to its route or to the quarantine; overturns the guessing about whose requeue it was |
 | [a-written-outcome-counts-as-told](a-written-outcome-counts-as-told.md) | which acks a refusal undoes over AMQP 1.0, and why only those of Qpid JMS; overturns withheld rejections and the quarantine of late acks |
 | [jobs-that-come-again](jobs-that-come-again.md) | every commit waits for its acks; three leads about repeats, and which were harmless |

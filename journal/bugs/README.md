@@ -7,6 +7,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [drained-node-on-an-old-disk-shows-as-drained](drained-node-on-an-old-disk-shows-as-drained.md) | A drained node that returns on an old disk shows as drained before it has erased that |
 | [closing-a-crowd-delays-other-vhosts](closing-a-crowd-delays-other-vhosts.md) | Closing a channel with thousands of consumers holds up other vhosts |
 | [memory-alarm-stops-workers-that-publish](memory-alarm-stops-workers-that-publish.md) | Under the memory alarm, a worker that publishes cannot work its backlog off |
+| [some-commits-are-not-atomic](some-commits-are-not-atomic.md) | A very large commit, or one with several sources, is not atomic |
+| [late-ack-follows-an-unread-rejection](late-ack-follows-an-unread-rejection.md) | Over AMQP 1.0, a late ack still counts although its worker has not read a rejection |
 | [only-sound-copy-needs-an-operator](only-sound-copy-needs-an-operator.md) | A queue can need an operator although each of its messages has a sound copy |
 | [dense-nodes-recover-slowly](dense-nodes-recover-slowly.md) | After a blackout of dense nodes, queues in use wait for all the unused ones |
 | [largest-messages-delay-other-vhosts](largest-messages-delay-other-vhosts.md) | One user's largest messages hold up other vhosts |
@@ -38,7 +40,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | not fixed: the client's contract | |
 |---|---|
 | [amqplib-closes-a-blocked-connection-in-silence](amqplib-closes-a-blocked-connection-in-silence.md) | On a blocked connection, amqplib's close returns normally although its unconfirmed publishes are dropped |
-| [ack-crosses-its-results-rejection](ack-crosses-its-results-rejection.md) | An AMQP 1.0 worker that does not wait for outcomes can lose a job with its result |
 
 | fixed | |
 |---|---|
@@ -52,6 +53,11 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [node-without-inodes-moves-copies-for-ever](node-without-inodes-moves-copies-for-ever.md) | A node that was short of inodes kept copies moving for ever |
 | [rotten-inode-is-never-repaired](rotten-inode-is-never-repaired.md) | A cold file that could not be opened was never repaired, and could stop its queue |
 | [idle-neighbour-ends-a-ttl-early](idle-neighbour-ends-a-ttl-early.md) | A TTL ended early, because another idle queue set the shelf's clock |
+| [abandoned-delete-undoes-a-bind](abandoned-delete-undoes-a-bind.md) | An abandoned delete undid a later bind |
+| [seal-is-believed-before-a-waiver-is-reported](seal-is-believed-before-a-waiver-is-reported.md) | A given-up copy's seal was believed until the new leader had reported the waiver |
+| [ids-are-forgotten-in-silence](ids-are-forgotten-in-silence.md) | De-duplication forgot IDs within their window, and stored their repeats unflagged |
+| [one-full-target-stops-a-wide-route](one-full-target-stops-a-wide-route.md) | One full target among 50,000 stopped the dead letters of all the others |
+| [ack-crosses-its-results-rejection](ack-crosses-its-results-rejection.md) | An AMQP 1.0 worker that did not wait for outcomes lost a job with its result |
 | [large-message-skips-readable-headers](large-message-skips-readable-headers.md) | A message of over 256 KiB was sent with headers that its reader's library cannot read |
 | [restart-sets-purged-messages-aside](restart-sets-purged-messages-aside.md) | A restart set the files of purged queues aside, and a drain then left them on the disk |
 | [start-destroys-what-it-should-set-aside](start-destroys-what-it-should-set-aside.md) | After a lost batch, a start destroyed sound entries and cold blocks that it should have set aside |

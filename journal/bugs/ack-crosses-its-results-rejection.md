@@ -1,6 +1,6 @@
 # An AMQP 1.0 worker that does not wait for outcomes can lose a job with its result
 
-Status: not fixed. It is the client's contract.
+Status: fixed for an ack that overtakes the outcome, by [taking the result in exchange for its job](../a-result-in-exchange-for-its-job.md). [The rest is open.](late-ack-follows-an-unread-rejection.md) What follows is the earlier history.
 
 ## How it showed
 

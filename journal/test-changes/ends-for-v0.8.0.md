@@ -8,3 +8,5 @@
 | `broker`: `TestAnUnconfirmedPublishThatIsInDoubtFollowsItsNameFlagged` | It is again `…FailsOnlyIfItsQueueWasMadeAgain`, as in v0.5.0, and also requires that the new queue is empty. | It required [the second copy](../bugs/publish-in-doubt-is-stored-twice.md). |
 | `gateway`: `TestAMQP10/deletion` | The consumer's detach is expected after its ack, and not before. | The early detach [lost its job](../bugs/delete-drops-an-amqp-1-0-workers-jobs.md). |
 | `queue`: `TestEntriesOfReleasedVersionsApplyAsTheyDid` | It puts the old answer of `KeepsUnroutable` together from two queries. Its hashes are unchanged. | The leader now decides what a delete does to such letters. |
+| `broker`: `TestACommitThatIsTooLargeToBeAtomicSaysWhatItHasLeft` | With a silent source, or a job that is lost just as the commit begins, it requires no effect and nothing stored. | It required [the repeat](../bugs/some-commits-are-not-atomic.md). A job that is lost later has a test that is expected to fail. |
+| P20 | **It says less:** a result that is [taken in exchange for its job](../a-result-in-exchange-for-its-job.md) passes a length limit. Its act is unchanged. | The job was lost otherwise. |

@@ -176,6 +176,24 @@ func TestADrainWaitsForTheAckOfASuspect(t *testing.T) {
 	}
 }
 
+func TestADrainEndsWhileAnotherLinkOfItsSessionHoldsASuspect(t *testing.T) {
+	r := newRig(t)
+	a := r.connect(1)
+	a.Channel = a.conn.OpenSession(&holder{app: a})
+	a.fill("in", amqp.Table{"x-crash-blames": "oldest"}, "1", "2")
+	r.crashOn(func(*app) {})
+	a.drain(a.attach("in"), 1, r.settle)
+	other, err := call(a, func(done func(*Subscription, *amqp.Error)) { a.Subscribe(Consume{Queue: "in", Tag: "other"}, done) })
+	a.ok(err)
+	if n := a.drain(other, 1, r.settle); n != 0 {
+		t.Errorf("beside the suspect the drain brought %d messages", n)
+	}
+	a.Settle(1, false, Ack)
+	if n := a.drain(other, 1, r.settle); n != 1 {
+		t.Errorf("after its ack the drain brought %d messages", n)
+	}
+}
+
 func TestADrainWaitsForTheHandoverOfASingleActiveConsumer(t *testing.T) {
 	r := newRig(t)
 	first, a := r.connect(0), r.beginSession(1)

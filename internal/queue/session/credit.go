@@ -137,7 +137,7 @@ func (c *Consumer) askWhatIsOwed(earlierQuestions int) {
 			// If the consumer had no room, the queue may have more. A delivery can take room and yet use no credit: see Unsent.
 			hasNoMore := r.Code != queue.Loading && allowance != queue.Paused && r.Messages < allowance
 			switch {
-			case err == nil && isCurrent && hasNoMore && k.received >= settled+r.Messages:
+			case err == nil && isCurrent && (hasNoMore || c.staysAside()) && k.received >= settled+r.Messages:
 				k.isAsking = false
 				c.endDrain()
 			case k.drained == nil || drains != k.drains:

@@ -83,3 +83,8 @@ func (w *Worker) endIsolation(s *session) {
 		}
 	})
 }
+
+// staysAside reports whether the consumer gets nothing until its own client has finished with a suspect.
+func (c *Consumer) staysAside() bool {
+	return c.isAside && c.options.worker.isolations[c.session] != nil
+}

@@ -43,6 +43,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [revocation-does-not-name-silent-nodes](revocation-does-not-name-silent-nodes.md) | A revocation was answered as done, without a word of the silent nodes that lacked it |
 | [drain-hangs-beside-a-suspect](drain-hangs-beside-a-suspect.md) | An AMQP 1.0 drain was never answered while another link of its session held a suspect |
 | [connection-close-refuses-a-client-id](connection-close-refuses-a-client-id.md) | `drover connection close` refused a device's client ID |
 | [health-is-ok-while-nobody-is-served](health-is-ok-while-nobody-is-served.md) | Health was `ok` while an upgraded cluster admitted nobody, and status counted the metadata as a queue |

@@ -312,7 +312,8 @@ func (a *answerer) complete(q asked, cmd meta.Command) {
 
 // enforce goes on to applied once every node knows of any right that a command has taken away, and its exchanges are sure to stay.
 func (a *answerer) enforce(q asked, cmd meta.Command, out meta.Outcome) {
-	a.revoker.whenKnown(cmd, out, func(unreached *meta.Error) {
+	a.revoker.whenKnown(cmd, out, func(unaware []string, unreached *meta.Error) {
+		out.Result.Unaware = unaware
 		a.whenDelaysFollow(cmd, out, func(unconfirmed *meta.Error) {
 			out.Err = cmp.Or(unreached, out.Err, unconfirmed)
 			a.applied(q, cmd, out)

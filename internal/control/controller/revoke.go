@@ -34,17 +34,17 @@ type revoker struct {
 type revocation struct {
 	version  uint64 // of the Access that every node must have
 	deadline time.Duration
-	done     func(*meta.Error)
+	done     func(unaware []string, _ *meta.Error)
 }
 
-// whenKnown calls done once an applied command is in force everywhere, or with an error that names the nodes where it may not be.
+// whenKnown calls done once an applied command is in force everywhere but on a few silent nodes, which it names, or else with an error.
 // A repeated command changes nothing, but the first may still not have reached them.
-func (rv *revoker) whenKnown(cmd meta.Command, out meta.Outcome, done func(*meta.Error)) {
+func (rv *revoker) whenKnown(cmd meta.Command, out meta.Outcome, done func(unaware []string, _ *meta.Error)) {
 	onlyGrants := out.Result.Changed && !out.Result.Revoked
 	failed := out.Err != nil && out.Err.Kind != meta.NotFound
 	continues := len(out.Result.Remaining) > 0 // The command that ends the vhost's deletion waits for all of it.
 	if !meta.MayRevoke(cmd) || onlyGrants || failed || continues {
-		done(nil)
+		done(nil, nil)
 		return
 	}
 	r := revocation{rv.state.Access().Revoked, rv.loop.Now() + revocationPatience, done}
@@ -90,9 +90,9 @@ func (rv *revoker) conclude(r revocation) bool {
 	apart := func(n *node) bool { return isUnaware(n) || n.Down && !rv.mesh.Stalls(n.ID) }
 	switch {
 	case len(unaware) == 0, rv.willStopServing(rv.nodesWhere(apart)):
-		r.done(nil)
+		r.done(namesOfNodes(unaware), nil)
 	case rv.loop.Now() >= r.deadline:
-		r.done(unreached(unaware))
+		r.done(nil, unreached(unaware))
 	default:
 		return false
 	}
@@ -147,13 +147,15 @@ func (rv *revoker) others(apart ident.Machines) int {
 	return len(meta.Machines(rv.state.Nodes.All(), func(n meta.Node) bool { return !n.Unwanted() && !apart[n.ID.Machine()] }))
 }
 
-func unreached(nodes []*node) *meta.Error {
-	var names []string
+func namesOfNodes(nodes []*node) (names []string) {
 	for _, n := range nodes {
 		names = append(names, n.Name)
 	}
 	slices.Sort(names)
-	names = slices.Compact(names)
+	return slices.Compact(names)
+}
+
+func unreached(nodes []*node) *meta.Error {
 	return meta.Errorf(meta.Incomplete, "the change is saved, but these nodes have not confirmed it, and may still serve clients under the old rights: %s. "+
-		"Stop them, or restore their network. They take up the change before anything else when they return", strings.Join(names, ", "))
+		"Stop them, or restore their network. They take up the change before anything else when they return", strings.Join(namesOfNodes(nodes), ", "))
 }

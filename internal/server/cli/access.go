@@ -32,8 +32,12 @@ func apiPath(parts ...string) string {
 
 // edit makes a change that has no document to show.
 func (o *operator) edit(method, path string, body any, format string, args ...any) error {
-	if err := o.call(o.ctx, method, path, body, nil); err != nil {
+	header, err := o.callForHeader(o.ctx, method, path, body, nil)
+	if err != nil {
 		return err
+	}
+	if warning := header.Get(rabbit.WarningHeader); warning != "" {
+		fmt.Fprintf(o.err, "Warning: %s.\n", printable(warning))
 	}
 	return o.show(struct{}{}, func() { o.printf(format+"\n", args...) })
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
@@ -136,14 +135,7 @@ func policies() *cobra.Command {
 				return exitf(exitUsage, `the definition must be JSON, like '{"max-length": 10000}': %v`, err)
 			}
 			p.Pattern = args[1]
-			header, err := o.callForHeader(o.ctx, http.MethodPut, path(p.VHost, args[0]), p, nil)
-			if err != nil {
-				return err
-			}
-			if warning := header.Get(rabbit.WarningHeader); warning != "" {
-				fmt.Fprintf(o.err, "Warning: %s.\n", printable(warning))
-			}
-			return o.show(struct{}{}, func() { o.printf("Saved policy %q in vhost %q.\n", args[0], p.VHost) })
+			return o.edit(http.MethodPut, path(p.VHost, args[0]), p, "Saved policy %q in vhost %q.", args[0], p.VHost)
 		}),
 		operate(remove, func(o *operator, args []string) error {
 			return o.remove(path(p.VHost, args[0]), "Deleted policy %q in vhost %q.", args[0], p.VHost)

@@ -242,10 +242,9 @@ func (s *sink) Ping(answered func()) {
 }
 
 // DeleteVHost is broker.Broker.DeleteVHost.
-func (b Broker) DeleteVHost(ctx context.Context, cmd meta.DeleteVHost) error {
+func (b Broker) DeleteVHost(ctx context.Context, cmd meta.DeleteVHost) (meta.Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	awaited := func() bool { return ctx.Err() == nil && web.Wanted(ctx) == nil }
-	_, err := await(ctx, b.Loop, func(done func(meta.Result, error)) { b.Broker.DeleteVHost(cmd, awaited, done) })
-	return err
+	return await(ctx, b.Loop, func(done func(meta.Result, error)) { b.Broker.DeleteVHost(cmd, awaited, done) })
 }

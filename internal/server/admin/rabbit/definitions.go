@@ -107,7 +107,7 @@ func (a *API) importFile(r *http.Request) (any, error) {
 	return Import(r.Context(), sections, vhost, Target{
 		Version: a.clusterVersion(), By: by(r),
 		Catalog:   func() (*meta.Definitions, error) { return a.Metadata.Definitions(r.Context(), true) },
-		Do:        func(cmd meta.Command) (meta.Result, error) { return a.Metadata.Do(r.Context(), cmd) },
+		Do:        func(cmd meta.Command) (meta.Result, error) { return a.apply(r, cmd) },
 		Redeclare: func(q *meta.Queue) error { return a.Redeclare(r.Context(), q) },
 	})
 }

@@ -173,7 +173,9 @@ const WarningHeader = "Drover-Warning"
 
 func warn(r *http.Request, caveat string) {
 	header := r.Context().Value(answerHeaderKey{}).(http.Header)
-	header.Set(WarningHeader, strings.Join(append(header.Values(WarningHeader), caveat), "; "))
+	if !strings.Contains(header.Get(WarningHeader), caveat) {
+		header.Set(WarningHeader, strings.Join(append(header.Values(WarningHeader), caveat), "; "))
+	}
 }
 
 // withoutBody is for a request that takes no keys.

@@ -239,7 +239,7 @@ func (a *API) fromCatalog(f func(*http.Request, *meta.Definitions) (any, error))
 
 // put applies a command that makes or replaces something.
 func (a *API) put(r *http.Request, cmd meta.Command, existed bool) (any, error) {
-	result, err := a.Metadata.Do(r.Context(), cmd)
+	result, err := a.apply(r, cmd)
 	return created(result.Changed && !existed), err
 }
 
@@ -254,8 +254,22 @@ func created(made bool) web.Empty {
 }
 
 func (a *API) delete(r *http.Request, cmd meta.Command) (any, error) {
-	_, err := a.Metadata.Do(r.Context(), cmd)
+	_, err := a.apply(r, cmd)
 	return web.Empty(http.StatusNoContent), err
+}
+
+// apply is for a command that may take a right away.
+func (a *API) apply(r *http.Request, cmd meta.Command) (meta.Result, error) {
+	result, err := a.Metadata.Do(r.Context(), cmd)
+	warnOfUnaware(r, result)
+	return result, err
+}
+
+func warnOfUnaware(r *http.Request, result meta.Result) {
+	if len(result.Unaware) > 0 {
+		warn(r, "these nodes are silent, and may serve clients by the old rights until they are back in touch, "+
+			"or close their connections about 15 s after they lost touch: "+strings.Join(result.Unaware, ", "))
+	}
 }
 
 func notFound(kind, name string) error {

@@ -15,11 +15,13 @@ func (a *API) deleteVHost(r *http.Request) (_ any, err error) {
 	if cmd.ID, err = a.expectedVHost(r); err != nil {
 		return nil, err
 	}
+	var result meta.Result
 	if a.Broker.Broker == nil {
-		_, err = a.Metadata.Do(r.Context(), cmd)
+		result, err = a.Metadata.Do(r.Context(), cmd)
 	} else {
-		err = a.Broker.DeleteVHost(r.Context(), cmd)
+		result, err = a.Broker.DeleteVHost(r.Context(), cmd)
 	}
+	warnOfUnaware(r, result)
 	if meta.KindOf(err) == meta.Precondition { // It is protected, and RabbitMQ answers so.
 		err = web.Errorf(http.StatusPreconditionFailed, "%w", err)
 	}

@@ -118,7 +118,7 @@ groups:
 
       - alert: DroverQueueWithoutConsumers
         expr: >-
-          max by (job, vhost, queue) (drover_queue_messages_ready{queue!~"amq[.]delayed[.].*"}) > 0
+          max by (job, vhost, queue) (drover_queue_messages_ready{queue!~"amq[.]delayed[.].*|mqtt-subscription-.*qos1"}) > 0
           and max by (job, vhost, queue) (drover_queue_consumers) == 0
           unless max by (job, vhost, queue) (increase(drover_queue_delivered_total[5m])) > 0
         for: 10m

@@ -38,14 +38,15 @@ func (r *Refusal) Error() string { return r.Reason }
 
 // Connect is a client's first packet.
 type Connect struct {
-	// IsOlder says that the client speaks MQTT 3.1, which differs only in that it is not told whether its session was there.
+	// IsOlder says that the client speaks MQTT 3.1, which marks more packets as repeats, and is not told whether its session was there.
 	IsOlder bool
 	// ClientID may be empty if IsClean.
 	ClientID  string
 	IsClean   bool
 	KeepAlive time.Duration
-	// VHost and User are the parts of the user name, as in "vhost:user".
+	// VHost and User are the parts of the user name, as in "vhost:user". See Resolve.
 	VHost, User string
+	login       string
 	// Password is nil if there is none.
 	Password []byte
 	// Will is nil if there is none.
@@ -73,7 +74,7 @@ func ParseConnect(b []byte) (*Connect, error) {
 	}
 	c := &Connect{
 		IsOlder: p.ProtocolVersion == 3, ClientID: p.ClientIdentifier, IsClean: p.CleanSession, KeepAlive: time.Duration(p.Keepalive) * time.Second,
-		VHost: "/", User: p.Username, Password: p.Password, RetainsWill: p.WillRetain,
+		VHost: "/", User: p.Username, login: p.Username, Password: p.Password,
 	}
 	if i := strings.LastIndexByte(c.User, ':'); i >= 0 {
 		c.VHost, c.User = c.User[:i], c.User[i+1:]
@@ -81,7 +82,8 @@ func ParseConnect(b []byte) (*Connect, error) {
 	if len(c.VHost) > amqp.ShortStringMax || len(c.User) > amqp.ShortStringMax {
 		return nil, &Refusal{BadLogin, fmt.Sprintf("the name of a vhost or a user has at most %d bytes", amqp.ShortStringMax)}
 	}
-	if p.WillFlag {
+	if p.WillFlag && p.WillTopic != "" { // Some devices that have no will still set its flags.
+		c.RetainsWill = p.WillRetain
 		if c.Will, err = NewMessage(p.WillTopic, p.WillQos, p.WillMessage); err != nil {
 			return nil, fmt.Errorf("malformed will: %w", err)
 		}
@@ -89,9 +91,23 @@ func ParseConnect(b []byte) (*Connect, error) {
 	return c, nil
 }
 
+// Resolve reads a user name that has colons in another way, if only that names a user and a vhost which exist.
+// It prefers the later colon, and at last takes the whole name for a user of the default vhost.
+func (c *Connect) Resolve(exists func(vhost, user string) bool) {
+	for i := strings.LastIndexByte(c.login, ':'); i >= 0; i = strings.LastIndexByte(c.login[:i], ':') {
+		if exists(c.login[:i], c.login[i+1:]) {
+			c.VHost, c.User = c.login[:i], c.login[i+1:]
+			return
+		}
+	}
+	if c.login != c.User && exists("/", c.login) {
+		c.VHost, c.User = "/", c.login
+	}
+}
+
 func checkConnect(p *packets.ConnectPacket) error {
 	switch code := p.Validate(); {
-	case code == packets.ErrProtocolViolation, !p.WillFlag && (p.WillQos != 0 || p.WillRetain):
+	case code == packets.ErrProtocolViolation:
 		return errors.New("malformed CONNECT: its protocol name or its flags are wrong")
 	case Code(code) == BadClientID:
 		return &Refusal{BadClientID, "a persistent session needs a client ID"}

@@ -39,11 +39,11 @@ func TestFiltersMatchAsTheStandardSays(t *testing.T) {
 
 func TestMalformedPacketsAreRefused(t *testing.T) {
 	for name, packet := range map[string]string{
-		"QoS 3": "\x36\x05\x00\x01a\x00\x01", "DUP with QoS 0": "\x38\x03\x00\x01a", "no identifier": "\x32\x05\x00\x01a\x00\x00", "no topic": "\x30\x02\x00\x00", "not UTF-8": "\x30\x03\x00\x01\xff",
+		"QoS 3": "\x36\x05\x00\x01a\x00\x01", "a SUBSCRIBE with DUP": "\x8a\x06\x00\x01\x00\x01a\x00", "no identifier": "\x32\x05\x00\x01a\x00\x00", "no topic": "\x30\x02\x00\x00", "not UTF-8": "\x30\x03\x00\x01\xff",
 		"a topic past the end": "\x30\x03\x00\x09a", "wrong flags": "\x80\x06\x00\x01\x00\x01a\x00", "no filter": "\x82\x02\x00\x01",
 		"a filter with QoS 3": "\x82\x06\x00\x01\x00\x01a\x03", "a long ack": "\x40\x03\x00\x01\x00", "a CONNACK": "\x20\x02\x00\x00", "type 15": "\xf0\x00",
 	} {
-		if p, err := Parse([]byte(packet)); err == nil {
+		if p, err := Parse([]byte(packet), false); err == nil {
 			t.Errorf("%s: got %+v", name, p)
 		}
 	}
@@ -65,7 +65,7 @@ func FuzzParse(f *testing.F) {
 		if hello, err := ParseConnect(b[:size]); err == nil && (len(hello.ClientID) > ClientIDBytesMax || hello.ClientID == "" && !hello.IsClean) {
 			t.Fatalf("took %+v", hello)
 		}
-		p, err := Parse(b[:size])
+		p, err := Parse(b[:size], false)
 		if err != nil || p.Type != Publish {
 			return
 		}
@@ -98,4 +98,22 @@ func FuzzEveryRoutingKeyGivesAValidTopic(f *testing.F) {
 			t.Fatalf("%q gives %q: %v", key, topic, err)
 		}
 	})
+}
+
+func TestAUserMayHaveColons(t *testing.T) {
+	known := map[[2]string]bool{{"/", "aa:bb:cc"}: true, {"plugs", "dd:ee"}: true, {"a:b", "c"}: true}
+	for login, want := range map[string][2]string{
+		"aa:bb:cc": {"/", "aa:bb:cc"}, "/:aa:bb:cc": {"/", "aa:bb:cc"}, "plugs:dd:ee": {"plugs", "dd:ee"}, "a:b:c": {"a:b", "c"}, "x:y:z": {"x:y", "z"}, "x": {"/", "x"},
+	} {
+		p := packets.NewControlPacket(packets.Connect).(*packets.ConnectPacket)
+		p.ProtocolName, p.ProtocolVersion, p.CleanSession, p.UsernameFlag, p.Username = "MQTT", 4, true, true, login
+		hello, err := ParseConnect(encode(p))
+		if err != nil {
+			t.Fatal(err)
+		}
+		hello.Resolve(func(vhost, user string) bool { return known[[2]string{vhost, user}] })
+		if got := [2]string{hello.VHost, hello.User}; got != want {
+			t.Errorf("%q is read as %q, want %q", login, got, want)
+		}
+	}
 }

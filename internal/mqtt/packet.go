@@ -103,11 +103,11 @@ func unpack(h packets.FixedHeader, body []byte) (packets.ControlPacket, error) {
 	return p, nil
 }
 
-// Parse takes one whole packet, as Measure found it. The result does not refer to b.
-func Parse(b []byte) (*Packet, error) {
+// Parse takes one whole packet, as Measure found it. The result does not refer to b. isOlder is as in Connect.
+func Parse(b []byte, isOlder bool) (*Packet, error) {
 	h, body := split(b)
 	p := &Packet{Type: Type(h.MessageType)}
-	err := checkFlags(p.Type, b[0]&0x0f)
+	err := checkFlags(p.Type, b[0]&0x0f, isOlder)
 	if err == nil {
 		err = p.fill(h, body)
 	}
@@ -117,16 +117,16 @@ func Parse(b []byte) (*Packet, error) {
 	return p, nil
 }
 
-func checkFlags(t Type, flags byte) error {
+func checkFlags(t Type, flags byte, isOlder bool) error {
 	var want byte
 	switch t {
-	case Publish:
-		if flags&^1 == DupBit {
-			return errors.New("it has DUP, and QoS 0")
-		}
+	case Publish: // Some devices set DUP with QoS 0, which means nothing and does no harm.
 		return nil
 	case PubRel, Subscribe, Unsubscribe:
 		want = 2
+		if isOlder { // MQTT 3.1 marks their repeats too.
+			flags &^= DupBit
+		}
 	case PubAck, PingReq, Disconnect:
 	default: // Drover sends nothing with QoS 2, so it expects no PUBREC or PUBCOMP either.
 		return errors.New("a connected client may not send that")

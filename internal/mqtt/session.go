@@ -4,6 +4,6 @@ import "strings"
 
 // IsSessionQueue reports whether a queue has the name that RabbitMQ, or Drover, gives to a part of a lasting session.
 func IsSessionQueue(name string) bool {
-	isSubscriptions := strings.HasPrefix(name, "mqtt-subscription-") && (strings.HasSuffix(name, "qos0") || strings.HasSuffix(name, "qos1"))
+	isSubscriptions := MayNameASession(name) && (strings.HasSuffix(name, "qos0") || strings.HasSuffix(name, "qos1"))
 	return isSubscriptions || strings.HasPrefix(name, "mqtt-will-")
 }

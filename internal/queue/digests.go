@@ -8,7 +8,9 @@ import "github.com/drover-mq/drover/internal/base/wire"
 type digests struct {
 	id    digest // for de-duplication, if hasID
 	hasID bool
-	key   tag
+	// forgetsID has the ID looked up, and not remembered. It needs seventhFormat.
+	forgetsID bool
+	key       tag
 	// expiration is the message's own, if its command has OutlivesTTL.
 	expiration Limit
 }
@@ -18,7 +20,17 @@ const (
 	idFollows = 1 << iota
 	keyFollows
 	expirationFollows
+	idIsForgotten
 )
+
+// Thrift is a set of Options. A queue does not remember the IDs of messages that have any of them. Nobody has asked for
+// the IDs of wills, so a leader that is short of memory for IDs saves on those.
+type Thrift = Options
+
+// AddsAnID reports whether a queue with these settings may have to remember the ID of a command's message.
+func (s *Settings) AddsAnID(c *Command, t Thrift) bool {
+	return c.Options&t == 0 && s.digestsOf(c, true).hasID
+}
 
 // KeyDigestBytes is what the digests of a message take, if it has only a key.
 const KeyDigestBytes = 9
@@ -40,7 +52,7 @@ func (s *Settings) readsHeaders() bool { return s.Dedup.IsSet() || s.Work.Rules(
 
 // AddDigests sets the Digests of those ops that need any, under the settings that will apply to them.
 // It appends them to b, and returns that. It needs version.Sixth.
-func AddDigests(b []byte, ops []Op, s *Settings, revision uint64) []byte {
+func AddDigests(b []byte, ops []Op, s *Settings, revision uint64, t Thrift) []byte {
 	readsHeaders := s.readsHeaders()
 	for i := range ops {
 		op := &ops[i]
@@ -55,7 +67,9 @@ func AddDigests(b []byte, ops []Op, s *Settings, revision uint64) []byte {
 		for r := wire.NewReader(op.Commands); r.Len() > 0; {
 			c.Read(r)
 			if r.Err() == nil && c.Verb.hasPayload() {
-				b, isNeeded = s.digestsOf(&c, true).append(b), isNeeded || readsHeaders || c.Options&OutlivesTTL != 0
+				d := s.digestsOf(&c, true)
+				d.forgetsID = c.Options&t != 0
+				b, isNeeded = d.append(b), isNeeded || readsHeaders || c.Options&OutlivesTTL != 0
 			}
 		}
 		if isNeeded {
@@ -72,6 +86,9 @@ func (d digests) append(b []byte) []byte {
 		b = append(b, d.id[:]...)
 		b[at] |= idFollows
 	}
+	if d.forgetsID {
+		b[at] |= idIsForgotten
+	}
 	if d.key != 0 {
 		b = wire.Fixed(b, d.key)
 		b[at] |= keyFollows
@@ -85,6 +102,7 @@ func (d digests) append(b []byte) []byte {
 
 func readDigests(r *wire.Reader) (d digests) {
 	has := r.Byte()
+	d.forgetsID = has&idIsForgotten != 0
 	if has&idFollows != 0 {
 		d.hasID = true
 		copy(d.id[:], r.Take(len(d.id)))

@@ -21,7 +21,7 @@ func TestACopyGoesByTheDigestsOfItsLeader(t *testing.T) {
 		commands := (&Command{Verb: Consume, Consumer: 1}).Append(message("1", "a").Append(nil))
 		commands = message("3", "b").Append(message("2", "a").Append(commands))
 		ops := []Op{{Kind: Batch, Gateway: 1, First: 1, Commands: commands, Format: fifthFormat}}
-		AddDigests(nil, ops, settings, revision)
+		AddDigests(nil, ops, settings, revision, 0)
 		entry := EncodeEntry(1, ops)
 		PutUnder(version.Sixth, entry)
 		if got := VersionOf(entry); got != version.Sixth {
@@ -52,7 +52,7 @@ func TestAQueueThatReadsNoHeadersGetsNoDigests(t *testing.T) {
 	c := withID(1)
 	c.Options = IsBrought
 	ops := []Op{{Kind: Batch, Commands: c.Append(nil), Format: c.Format()}}
-	AddDigests(nil, ops, &Settings{}, 1)
+	AddDigests(nil, ops, &Settings{}, 1, 0)
 	if got := VersionOf(EncodeEntry(1, ops)); got != version.Fifth {
 		t.Errorf("the entry needs version %d", got)
 	}

@@ -96,6 +96,12 @@ const (
 
 	// Widens has a Credit make its consumer's window WideWindowBytes. One without it makes that WindowBytes again.
 	Widens
+
+	// These need version.Seventh.
+
+	// IsFirstWill and IsLaterWill mark the Publish of a will of MQTT, by its first sender and by any other: see Thrift.
+	IsFirstWill
+	IsLaterWill
 )
 
 // diedReasonMax is the most that the bits from diedReasonUnit on can say.
@@ -105,6 +111,8 @@ const diedReasonMax = 7
 func (o Options) format() byte {
 	const fourth = (IsLastChance<<1 - AddsOne) | (Closes-HadWaited)&^wasHeld
 	switch {
+	case o > Widens:
+		return seventhFormat
 	case o >= Widens:
 		return sixthFormat
 	case o >= Closes:

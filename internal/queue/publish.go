@@ -33,7 +33,7 @@ func (q *Queue) publish(c *Command, at *origin) Code {
 	}
 	before := q.store.ready.published
 	code := q.add(c, at)
-	if at.hasID && !isKnown && q.store.ready.published > before {
+	if at.hasID && !at.forgetsID && !isKnown && q.store.ready.published > before {
 		q.seen.remember(e, at.id)
 	}
 	return code

@@ -55,7 +55,7 @@ func (c BringRetained) apply(s *State) (Result, *Error) {
 		case sum == 0:
 			retain(s, v, m)
 		default:
-			if err := cmp.Or(CheckRetainedSize(m), s.checkRoom(v, c.VHost)); err != nil {
+			if err := cmp.Or(CheckRetainedSize(m, s.Upgrade.Active), s.checkRoom(v, c.VHost)); err != nil {
 				result.Skipped = []string{err.Text}
 				return result, nil
 			}

@@ -67,14 +67,14 @@ func TestAVHostsRetainedMessagesAreBounded(t *testing.T) {
 	put := func(topic string, bodyBytes int) *Error {
 		return s.run(PutRetained{VHost: "/", Messages: []amqp.Message{deviceMessage(topic, bodyBytes)}}).Err
 	}
-	if put("large", retainedPayloadBytesMax+1) == nil {
+	if put("large", sixthRetainedPayloadBytesMax+1) == nil {
 		t.Error("a message that is too large was retained")
 	}
 	count := 0
-	for count < 2000 && put(fmt.Sprint(count), retainedPayloadBytesMax) == nil {
+	for count < 2000 && put(fmt.Sprint(count), sixthRetainedPayloadBytesMax) == nil {
 		count++
 	}
-	if count < 1000 || count > 1024 || put("0", retainedPayloadBytesMax) != nil || put("1", 0) != nil || put("new", 1) != nil {
+	if count < 1000 || count > 1024 || put("0", sixthRetainedPayloadBytesMax) != nil || put("1", 0) != nil || put("new", 1) != nil {
 		t.Errorf("after %d messages there is no room to replace one, or none after clearing one", count)
 	}
 }
@@ -120,7 +120,7 @@ func TestWillsCannotOutgrowTheRoomForRetainedMessages(t *testing.T) {
 	}
 	put("small", 1)
 	put("large", 1)
-	for i := 0; put(fmt.Sprint(i), retainedPayloadBytesMax) == nil; i++ {
+	for i := 0; put(fmt.Sprint(i), sixthRetainedPayloadBytesMax) == nil; i++ {
 	}
 	for i, scene := range []struct {
 		topic                    string

@@ -181,6 +181,9 @@ func (s *State) dropExchange(v *vhost, x *exchange) {
 
 func (c Bind) apply(s *State) (Result, *Error) {
 	r, err := s.bind(c.Binding, false)
+	if c.ByKey && err == nil {
+		r.Changed = s.unbindKey(&c.Binding, c.Binding.id()) || r.Changed
+	}
 	r.Exchange = s.VHosts.ifEndsWithItsQueue(s.VHosts.exchange(Name{c.Binding.VHost, c.Binding.Source}))
 	return r, err
 }
@@ -274,7 +277,28 @@ func (t *VHostTable) link(v *vhost, x *exchange, b *Binding) {
 	v.inbound.add(b, t.nextBinding)
 }
 
+// unbindKey removes the bindings from an exchange that is never auto-delete, which are like b but for their arguments.
+func (s *State) unbindKey(b *Binding, spared bindingID) (hasRemoved bool) {
+	v, like := s.VHosts.vhosts[b.VHost], b.id()
+	if v == nil {
+		return false
+	}
+	var ids []bindingID
+	for id := range v.inbound.all(like.to) {
+		if id.source == like.source && id.key == like.key && id != spared {
+			ids = append(ids, id)
+		}
+	}
+	if len(ids) > 0 {
+		s.VHosts.unlinkAll(v, v.exchanges[like.source], ids)
+	}
+	return len(ids) > 0
+}
+
 func (c Unbind) apply(s *State) (Result, *Error) {
+	if c.ByKey {
+		return Result{Changed: s.unbindKey(&c.Binding, bindingID{})}, nil
+	}
 	v, id := s.VHosts.vhosts[c.Binding.VHost], c.Binding.id()
 	x := s.VHosts.exchange(Name{c.Binding.VHost, id.source})
 	if x == nil || v.inbound.serial(id) == 0 {

@@ -70,7 +70,7 @@ func (c RestoreRetained) apply(s *State) (Result, *Error) {
 		_, exists := v.retained.messages.Get(m.RoutingKey())
 		if !exists || !c.KeepsExisting {
 			// The vhost's own bound is left out, since wills can take it past that by any share.
-			if err := cmp.Or(CheckRetainedSize(m), s.checkRoom(v, c.VHost)); err != nil {
+			if err := cmp.Or(CheckRetainedSize(m, s.Upgrade.Active), s.checkRoom(v, c.VHost)); err != nil {
 				result.Skipped = []string{err.Text}
 				break
 			}

@@ -14,7 +14,7 @@ func TestARestoreTakesAFullStoreOfRetainedMessagesInAnyOrder(t *testing.T) {
 	source.run(PutRetained{VHost: "/", Messages: []amqp.Message{small}})
 	var saved []amqp.Message
 	for {
-		m := deviceMessage(fmt.Sprint(len(saved)), retainedPayloadBytesMax)
+		m := deviceMessage(fmt.Sprint(len(saved)), sixthRetainedPayloadBytesMax)
 		if source.run(PutRetained{VHost: "/", Messages: []amqp.Message{m}}).Err != nil {
 			break
 		}

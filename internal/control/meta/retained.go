@@ -7,12 +7,14 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/health"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/mqtt"
 )
 
 const (
-	// retainedPayloadBytesMax bounds one retained message, so that it fits an ordinary entry.
-	retainedPayloadBytesMax = 128 << 10
+	// retainedPayloadBytesMax bounds one retained message, so that it fits a command. Before version.Seventh the bound is the second.
+	retainedPayloadBytesMax      = 2 << 20
+	sixthRetainedPayloadBytesMax = 128 << 10
 	// retainedBytesMax bounds the memory of a vhost's retained messages, so that they leave most of the catalog to its queues.
 	retainedBytesMax = 128 << 20
 	// retainedItemBytes is the memory of one beside the message and its key.
@@ -103,9 +105,13 @@ func retainWill(s *State, vhost string, will amqp.Message) {
 }
 
 // CheckRetainedSize refuses a message that is too large to be retained.
-func CheckRetainedSize(m amqp.Message) *Error {
-	if len(m.Body()) > retainedPayloadBytesMax {
-		return Errorf(Precondition, "a retained message has %d bytes, and may have %d (%w)", len(m.Body()), retainedPayloadBytesMax, health.MessageBytes)
+func CheckRetainedSize(m amqp.Message, active version.Number) *Error {
+	bytesMax := retainedPayloadBytesMax
+	if active < version.Seventh {
+		bytesMax = sixthRetainedPayloadBytesMax
+	}
+	if len(m.Body()) > bytesMax {
+		return Errorf(Precondition, "a retained message has %d bytes, and may have %d (%w)", len(m.Body()), bytesMax, health.MessageBytes)
 	}
 	return nil
 }
@@ -114,7 +120,7 @@ func checkRoomToRetain(s *State, v *vhost, vhost string, m amqp.Message) *Error 
 	if v.retained.bytes >= retainedBytesMax {
 		return Errorf(Precondition, "the retained messages of vhost '%s' take %d MiB, which is all that they may. Clear some (%w)", vhost, v.retained.bytes>>20, health.CatalogMemory)
 	}
-	return cmp.Or(CheckRetainedSize(m), s.checkRoom(v, vhost))
+	return cmp.Or(CheckRetainedSize(m, s.Upgrade.Active), s.checkRoom(v, vhost))
 }
 
 // RetainedQuery asks for the next page of the retained messages that match some filters, one filter after another.

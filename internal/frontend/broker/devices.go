@@ -70,6 +70,28 @@ func (c *Conn) mayUseCleanSession(a auth.Access, name string) bool {
 	return isClean && id != "" && id == c.clientID && (allows(0) || allows(1))
 }
 
+// Resubscribe is Bind for a subscription. It replaces any other with that key, and needs version.Seventh.
+func (ch *Channel) Resubscribe(b Binding, done func(*amqp.Error)) {
+	ch.counts.Add(traffic.RoutingChanges)
+	ch.changeRouting(done, func(done func(*amqp.Error)) {
+		if binding, err := ch.topology.checkBinding(b); err != nil {
+			done(err)
+		} else {
+			ch.topology.changeBinding(binding, meta.Bind{Binding: binding, ByKey: true}, done)
+		}
+	})
+}
+
+// Unsubscribe removes the bindings of the client's own session that have b's key, and needs version.Seventh.
+// A client may always give up a topic, also one that it could no longer subscribe to.
+func (ch *Channel) Unsubscribe(b Binding, done func(*amqp.Error)) {
+	ch.counts.Add(traffic.RoutingChanges)
+	ch.perform(done, func(done func(*amqp.Error)) {
+		binding := meta.Binding{VHost: ch.conn.vhost, Source: b.Source, Destination: b.Destination, Key: b.Key}
+		ch.topology.command(meta.Unbind{Binding: binding, ByKey: true}, done)
+	})
+}
+
 // ConsumeAside is Consume, but the channel's later steps do not wait for the queue's answer.
 func (ch *Channel) ConsumeAside(c Consume, done func(*amqp.Error)) {
 	ch.consumeAside(c, false, func(_ string, err *amqp.Error) { done(err) })

@@ -8,6 +8,8 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/form"
 	"github.com/drover-mq/drover/internal/frontend/publisher"
+	"github.com/drover-mq/drover/internal/mqtt"
+	"github.com/drover-mq/drover/internal/queue"
 )
 
 // A will of MQTT is an ordinary publish of its author, through a connection that any node opens in that user's name.
@@ -39,12 +41,24 @@ func (b *Broker) ConnectAsAuthor(p meta.Presence) (c *Conn, err *amqp.Error) {
 	return c, err
 }
 
-// PublishWill is PublishUnconfirmed for a will. One that may repeat is delivered with the redelivered flag.
+// PublishWill is PublishUnconfirmed for a will. One that may repeat is delivered with the redelivered flag,
+// unless it has QoS 0, since no client of MQTT would then get it.
 func (ch *Channel) PublishWill(m amqp.Message, isRetained, mayRepeat bool) {
 	if h := m.Header(); h.HasField(form.KeyholderHeader) {
 		m = m.WithHeader(h.WithoutField(form.KeyholderHeader))
 	}
-	ch.publishInTurn(m, publisher.Request{Unconfirmed: true, IsRetained: isRetained, MayRepeat: mayRepeat})
+	r := publisher.Request{Unconfirmed: true, IsRetained: isRetained}
+	switch {
+	case ch.b.version() < version.Seventh:
+	case mayRepeat:
+		r.Options = queue.IsLaterWill
+	default:
+		r.Options = queue.IsFirstWill
+	}
+	if mayRepeat && mqtt.QoSOf(m) == 1 {
+		r.Options |= queue.MayRepeat
+	}
+	ch.publishInTurn(m, r)
 }
 
 // UrgeWill lets a will use the room that is kept for the results of workers, since some client's acks wait for it.

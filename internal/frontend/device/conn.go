@@ -80,6 +80,7 @@ type Conn struct {
 	hasEnded, isEvicted, isClosed bool
 	// isOusted says that it must end for another. isUnseated says that it is known not to hold its client ID any longer.
 	isOusted, isUnseated bool
+	awaitsVouch          bool
 	// isRefused says that it has failed for a publish that was its client's mistake.
 	isRefused  bool
 	successors []func(fate)
@@ -144,7 +145,7 @@ func (c *Conn) Receive(p *mqtt.Packet, costBytes int64) {
 	case p.Type == mqtt.Disconnect && !c.hasDisconnected:
 		c.disconnect()
 	case c.isLeaving():
-		c.Drop(p, costBytes)
+		c.drop(p, costBytes)
 		return
 	case p.Type == mqtt.PingReq && c.state == open:
 		c.Send([]byte(mqtt.PingResp))
@@ -180,6 +181,9 @@ func (c *Conn) Resume() {
 		}
 	}
 	c.isPumping = false
+	if len(c.backlog) > 0 && !c.awaitsVouch && c.mayFollowItsWill() {
+		c.awaitsVouch, c.hub.unvouched = true, append(c.hub.unvouched, c)
+	}
 	c.advanceEnd()
 }
 
@@ -188,7 +192,15 @@ func (c *Conn) mustWait(r *request) bool {
 	if c.isUnseated || c.state == connecting && !c.hasDisconnected {
 		return true
 	}
-	return r.Type == mqtt.Publish && r.retention == unretained && (c.HoldsPublishes() || c.followsAWill(r.Message))
+	if r.Type != mqtt.Publish {
+		return false
+	}
+	return c.mayFollowItsWill() || r.retention == unretained && (c.HoldsPublishes() || c.followsAWill(r.Message))
+}
+
+// mayFollowItsWill reports whether the node has been out of touch for so long that another may have sent the client's will.
+func (c *Conn) mayFollowItsWill() bool {
+	return c.sendsWill && c.hub.loop.Now()-max(c.hub.vouchedAt, c.attachedAt) > vouchLasts
 }
 
 func (c *Conn) enqueue(r request) {

@@ -9,7 +9,7 @@ import (
 )
 
 // A connection that is leaving carries out what its client has sent, for as long as that makes progress. It keeps its
-// client ID meanwhile, and its successor waits. Abort is the only way to drop a packet. See journal/mqtt-orderly-end.md.
+// client ID meanwhile, and its successor waits. Whatever it cannot carry out goes through drop. See journal/mqtt-orderly-end.md.
 
 const (
 	// These bound the time without progress after a DISCONNECT, and after any other end. The second of each holds once a successor waits.
@@ -91,7 +91,7 @@ func (c *Conn) dismiss() {
 		if r := c.takeNext(); r.Type == mqtt.Publish && (r.QoS == 0 || r.retention != unretained) {
 			c.enqueue(r)
 		} else {
-			c.Drop(r.Packet, r.costBytes)
+			c.drop(r.Packet, r.costBytes)
 		}
 	}
 }
@@ -104,13 +104,13 @@ func (c *Conn) Abort() {
 	c.state = aborted
 	for len(c.backlog) > 0 {
 		r := c.takeNext()
-		c.Drop(r.Packet, r.costBytes)
+		c.drop(r.Packet, r.costBytes)
 	}
 	c.hub.loop.Defer(c.advanceEnd)
 }
 
-// Drop takes every packet that has been read and is not carried out, and counts the publishes among them.
-func (c *Conn) Drop(p *mqtt.Packet, costBytes int64) {
+// drop takes every packet that has been read and is not carried out, and counts the publishes among them.
+func (c *Conn) drop(p *mqtt.Packet, costBytes int64) {
 	if p.Type == mqtt.Publish {
 		c.broker.NoteUnsent(p.Message, c.isRefused, p.QoS > 0)
 	}

@@ -6,7 +6,6 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
-	"github.com/drover-mq/drover/internal/mqtt"
 	"github.com/drover-mq/drover/internal/queue"
 )
 
@@ -142,18 +141,17 @@ func (e *errand) askForWill(mayAskAgain bool) {
 	})
 }
 
-// send does not flag a repeat with QoS 0, or no client of MQTT would get it.
-// The publish waits for a queue through an outage of any length. Another attempt would repeat it for all other queues.
+// send waits for a queue through an outage of any length. Another attempt would repeat it for all other queues.
 func (e *errand) send(will *meta.ClaimedWill) {
 	sender, err := e.hub.broker.ConnectAsAuthor(will.Presence)
 	if err != nil { // This node's list of users is older or newer than the claim's. The metadata decides.
 		e.hub.loop.After(retryPause, func() { e.askForWill(true) })
 		return
 	}
-	isFlagged := (will.MayRepeat || e.hasTried) && mqtt.QoSOf(will.Will) == 1
+	mayRepeat := will.MayRepeat || e.hasTried
 	e.will, e.sender, e.channel, e.hasLost, e.hasTried = will, sender, sender.OpenSession(e), false, true
 	e.hub.sending[will.Client.VHost]++
-	e.channel.PublishWill(will.Will, will.RetainsWill, isFlagged)
+	e.channel.PublishWill(will.Will, will.RetainsWill, mayRepeat)
 }
 
 // urge tells the sender of a will that a successor's acks wait for it. Nothing else may be able to make the room that it needs.

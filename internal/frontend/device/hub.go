@@ -32,6 +32,8 @@ const (
 	rollPeriod = time.Second
 	// orphanGrace is how long a node must have been down before its clients are given up.
 	orphanGrace = 5 * time.Second
+	// vouchLasts is how long a roll call shows that no other node has sent the will of a client which is still here. It is less than orphanGrace.
+	vouchLasts = 3 * time.Second
 	// takeoverPatience is how long a new connection waits for a word from the node of an earlier one. That says within
 	// busyAfter if it needs longer. busyMax is well beyond what it can need after the last packet, unless it cannot reach the metadata.
 	takeoverPatience = 2 * time.Second
@@ -71,6 +73,9 @@ type Hub struct {
 	sending map[string]int
 	// roll is that of the last roll call which has covered every connection, or zero.
 	roll uint64
+	// vouchedAt is when it asked for the last roll call at which it was up. The publishes of those in unvouched wait for the next.
+	vouchedAt time.Duration
+	unvouched []*Conn
 	// downSince has the runs that roll calls have lately named as orphans.
 	downSince map[meta.Run]time.Duration
 	stats     Stats
@@ -213,6 +218,7 @@ func (h *Hub) callRoll() {
 		if !call.IsSame {
 			h.checkHolders(call, askedAt)
 		}
+		h.vouch(askedAt)
 		loop.InParts(h.loop, call.Due, func(part []meta.Owner, isLast bool) {
 			for _, o := range part {
 				h.finish(o, nil)
@@ -221,6 +227,21 @@ func (h *Hub) callRoll() {
 				h.adopt(call.Orphans)
 			}
 		})
+	})
+}
+
+// vouch follows a roll call, whose strays have been unseated.
+func (h *Hub) vouch(askedAt time.Duration) {
+	if self, _ := h.metadata.Cluster().Node(h.self.Node); self.Down { // Its clients may be given up at any moment.
+		return
+	}
+	waiting := h.unvouched
+	h.vouchedAt, h.unvouched = askedAt, nil
+	loop.InParts(h.loop, waiting, func(part []*Conn, _ bool) {
+		for _, c := range part {
+			c.awaitsVouch = false
+			c.Resume()
+		}
 	})
 }
 
@@ -238,6 +259,9 @@ func (h *Hub) checkHolders(call *meta.RollCall, askedAt time.Duration) {
 		}
 	}
 	slices.Sort(strays)
+	for _, number := range strays {
+		h.conns[number].isUnseated = true
+	}
 	for _, number := range call.Holders {
 		if h.conns[number] == nil {
 			strays = append(strays, number)

@@ -123,9 +123,10 @@ func (c *Conn) retainNext() {
 		if r.Type != mqtt.Publish || isRepeat || bytes >= retainedBatchBytes || c.followsAWill(r.Message) {
 			break
 		}
+		var kept amqp.Message
 		err := c.broker.MayPublish(r.Message)
 		if err == nil && r.Retains {
-			err = checkRetainedSize(r.Message)
+			kept, err = c.retainedFormOf(r.Packet)
 		}
 		if err != nil && i == 0 {
 			c.Failed(err)
@@ -134,7 +135,7 @@ func (c *Conn) retainNext() {
 			break
 		}
 		if r.Retains {
-			cmd.Messages, bytes, c.backlog[i].retention = append(cmd.Messages, r.Message), bytes+len(r.Message), retaining
+			cmd.Messages, bytes, c.backlog[i].retention = append(cmd.Messages, kept), bytes+len(kept), retaining
 		}
 	}
 	wanted := func() error {
@@ -160,9 +161,17 @@ func (c *Conn) retainNext() {
 	})
 }
 
-func checkRetainedSize(m amqp.Message) *amqp.Error {
-	if err := meta.CheckRetainedSize(m); err != nil {
-		return amqp.Errorf(amqp.PreconditionFailed, "%w", err).AsMistake()
+// retainedFormOf returns what the metadata is to keep of a publish. One with QoS 0 that is too large is still passed on, and only clears its topic.
+func (c *Conn) retainedFormOf(p *mqtt.Packet) (amqp.Message, *amqp.Error) {
+	m := p.Message
+	tooLarge := meta.CheckRetainedSize(m, c.hub.metadata.Cluster().Upgrade.Active)
+	if tooLarge == nil {
+		return m, nil
 	}
-	return nil
+	err := amqp.Errorf(amqp.PreconditionFailed, "%w", tooLarge).AsMistake()
+	if p.QoS > 0 {
+		return nil, err
+	}
+	c.Note("did not retain an MQTT message", err)
+	return amqp.NewMessage(mqtt.Exchange, string(m.RoutingKey()), m.Header(), nil), nil
 }

@@ -20,7 +20,7 @@ type Connection struct {
 	TLS                     bool
 	ConnectedUnixMillis     int64
 	Mechanism               string
-	// Protocol is ProtocolV1, ProtocolMQTT, ProtocolWebMQTT, or empty for AMQP 0-9-1.
+	// Protocol is ProtocolV1, ProtocolMQTT or its like, or empty for AMQP 0-9-1.
 	Protocol string `cbor:",omitempty"`
 	// Client holds what the client has said of itself: see shownProperties.
 	Client map[string]string

@@ -25,8 +25,9 @@ const (
 
 // The Protocol of a Connection that speaks MQTT, in RabbitMQ's spelling.
 const (
-	ProtocolMQTT    = "MQTT 3-1-1"
-	ProtocolWebMQTT = "Web MQTT 3-1-1"
+	ProtocolMQTT      = "MQTT 3-1-1"
+	protocolOlderMQTT = "MQTT 3-1-0"
+	webPrefix         = "Web "
 )
 
 func (d Dialect) String() string {
@@ -43,6 +44,8 @@ type deviceWire struct {
 	device *device.Conn  // nil until the broker has the connection
 	// isOlder is as in mqtt.Connect.
 	isOlder bool
+	// hasClosedFrames says that its WebSocket has been sent a Close frame.
+	hasClosedFrames bool
 }
 
 // deviceBroker leaves the close of the broker's connection to the device, which may first have packets to carry out.
@@ -65,18 +68,14 @@ func (w *deviceWire) start() {
 
 func (w *deviceWire) receive(e *event) {
 	c := w.conn
-	packet, isPacket := e.performative.(*mqtt.Packet)
-	switch {
-	case isPacket && w.device != nil && c.state < connFailed:
+	if packet, isPacket := e.performative.(*mqtt.Packet); isPacket && w.device != nil {
 		w.device.Receive(packet, e.costBytes)
-	case isPacket && w.device != nil:
-		w.device.Drop(packet, e.costBytes)
-	case e.err != nil:
-		c.fail(e.err, 0)
-		fallthrough
-	default:
-		c.free(e.costBytes)
+		return
 	}
+	if e.err != nil {
+		c.fail(e.err, 0)
+	}
+	c.free(e.costBytes)
 }
 
 // sayClose can give a reason only in place of the CONNACK.
@@ -84,6 +83,7 @@ func (w *deviceWire) sayClose(err *amqp.Error) {
 	if w.conn.said.advance(saidFirst) {
 		w.Send(mqtt.ConnAck(mqtt.CodeOf(err), false))
 	}
+	w.closeFrames()
 	w.conn.push(output{kind: outEnd})
 	if w.device != nil {
 		w.device.Shut(err == w.conn.eviction)
@@ -150,7 +150,10 @@ func (w *deviceWire) Cut(err *amqp.Error) {
 }
 
 // HangUp implements device.Wire.
-func (w *deviceWire) HangUp() { w.conn.end() }
+func (w *deviceWire) HangUp() {
+	w.closeFrames()
+	w.conn.end()
+}
 
 // Age implements device.Wire.
 func (w *deviceWire) Age() time.Duration {

@@ -70,14 +70,19 @@ func readConnect(in *input) (*mqtt.Connect, error) {
 
 // greetDevice judges a client by its password if it has one, and otherwise by its certificate.
 func (c *conn) greetDevice(h *handshake, hello *mqtt.Connect) error {
+	hello.Resolve(func(vhost, user string) bool {
+		access := c.server.opts.Cluster().Access
+		_, isUser := access.User(user)
+		return isUser && access.HasVHost(vhost)
+	})
 	mechanism := "PLAIN"
 	switch {
-	case hello.Password != nil:
+	case len(hello.Password) > 0: // Some libraries cannot leave it out.
 	case c.server.opts.CertificateName != nil && c.certifiedName() != "":
 		mechanism = "EXTERNAL"
 	case hello.User == "" && c.server.opts.AnonymousUser != "":
 		mechanism = "ANONYMOUS"
-	default:
+	case hello.Password == nil:
 		return &mqtt.Refusal{Code: mqtt.BadLogin, Reason: "the client has given no password"}
 	}
 	err := c.awaitLogin(h, mechanism, "\x00"+hello.User+"\x00"+string(hello.Password))
@@ -88,8 +93,11 @@ func (c *conn) greetDevice(h *handshake, hello *mqtt.Connect) error {
 	}
 	hello.Password = nil
 	c.info.VHost, c.info.Client, c.info.Protocol = hello.VHost, map[string]string{"client_id": hello.ClientID, "connection_name": hello.ClientID}, ProtocolMQTT
+	if hello.IsOlder {
+		c.info.Protocol = protocolOlderMQTT
+	}
 	if c.terms.dialect == MQTTOverWebSocket {
-		c.info.Protocol = ProtocolWebMQTT
+		c.info.Protocol = webPrefix + c.info.Protocol
 	}
 	c.terms.channelsMax, c.terms.silenceMax = 1, hello.KeepAlive+hello.KeepAlive/2
 	c.device = &deviceWire{channel: &channel{conn: c, id: 1}, hello: hello, isOlder: hello.IsOlder}

@@ -87,7 +87,7 @@ func (p *mqttParser) takeLarge() *amqp.Error {
 // take is given a whole packet that has been paid for.
 func (p *mqttParser) take(packet []byte) (err *amqp.Error) {
 	e := event{costBytes: costOfPacket(packet)}
-	parsed, malformed := mqtt.Parse(packet)
+	parsed, malformed := mqtt.Parse(packet, p.conn.device.isOlder)
 	if malformed != nil {
 		err = amqp.Errorf(amqp.SyntaxError, "%v", malformed).AsMistake()
 	} else {

@@ -2,9 +2,12 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
+	"time"
 
 	"github.com/gobwas/ws"
 
@@ -35,15 +38,41 @@ func (c *conn) upgrade(h *handshake) error {
 
 // answerFrame runs on the reader's goroutine. The answer is charged until it is written, so a client that does not read is no longer read.
 func (c *conn) answerFrame(f ws.Frame) {
-	if !c.loggedIn.Load() { // There is no writer yet.
+	frame := ws.MustCompileFrame(f)
+	if !c.loggedIn.Load() { // There is no writer yet, and the handshake's deadline holds.
+		_, _ = c.sock.Write(frame) // If that fails, so does the next read.
 		return
 	}
-	frame := ws.MustCompileFrame(f)
 	c.budget.add(itemBytes)
 	c.loop.Post(func() {
 		c.push(output{kind: outFrames, message: frame})
 		c.free(itemBytes)
 	})
+}
+
+// errFramesClosed ends the input of a client that has sent a Close frame.
+var errFramesClosed = fmt.Errorf("the WebSocket was closed: %w", io.EOF)
+
+// closeFrameWait is how long a client that has sent a Close frame has to take the answer.
+const closeFrameWait = 250 * time.Millisecond
+
+// closeFrames sends a WebSocket's Close frame, once.
+func (w *deviceWire) closeFrames() {
+	if w.conn.terms.dialect == MQTTOverWebSocket && !w.hasClosedFrames {
+		w.hasClosedFrames = true
+		w.conn.push(output{kind: outFrames, message: ws.CompiledCloseNormalClosure})
+	}
+}
+
+// answerCloseFrame runs on the reader's goroutine, when that has passed on all packets and before it stops the writer.
+func (c *conn) answerCloseFrame() {
+	ctx, written := context.WithTimeout(c.ctx, closeFrameWait)
+	defer written()
+	c.loop.Post(func() {
+		c.device.closeFrames()
+		c.device.AfterSending(written)
+	})
+	<-ctx.Done()
 }
 
 // appendFrameHeader begins the frame that a packet of some size needs, if it does.
@@ -123,7 +152,7 @@ func (u *unframer) endFrame() {
 	case h.OpCode == ws.OpPing:
 		u.answer(ws.NewPongFrame(u.partial))
 	case h.OpCode == ws.OpClose:
-		u.err = io.EOF
+		u.err = errFramesClosed
 	case h.OpCode.IsControl():
 	case h.Fin:
 		u.state = u.state.Clear(ws.StateFragmented)

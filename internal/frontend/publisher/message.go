@@ -52,8 +52,8 @@ type Request struct {
 	Mandatory, Committing bool
 	// IsRetained says that MQTT keeps the message for later subscribers, so it is not dropped for want of a route.
 	IsRetained bool
-	// MayRepeat says that its queues may have had it before.
-	MayRepeat bool
+	// Options are added to its terms.
+	Options queue.Options
 	// Unconfirmed says that nobody would hear a nack.
 	Unconfirmed bool
 	MayYield    bool // see broker.Ticket.MayYield

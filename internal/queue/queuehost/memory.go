@@ -73,10 +73,22 @@ func (ad *admission) memoryRefusal(a applicant) string {
 	switch all, o := &l.host.memory, &l.host.options; {
 	case mayWaitForConsumers && all.further.isSpentBy(l.memory.further, o.FurtherBytesMax):
 		return "low on memory for the keys, priorities or delays of a queue" // A spill cannot help, since each of hundreds of lines keeps a head and a tail.
-	case all.ids.isSpentBy(l.memory.ids, o.IDBytesMax) && l.state().Memory().IDsMayGrow:
+	case !a.addsNoID && all.ids.isSpentBy(l.memory.ids, o.IDBytesMax) && l.state().Memory().IDsMayGrow:
 		return "low on memory for the remembered IDs of a queue" // To forget some early would let repeats in unnoticed.
 	}
 	return ""
+}
+
+// thrift leaves most of the memory for IDs to the queues that have asked for de-duplication. A will's second copy is rare,
+// and only its ID can stop the first from coming too late, so that is remembered for longer.
+func (h *Host) thrift() queue.Thrift {
+	switch bound := h.options.IDBytesMax; {
+	case h.memory.ids.isSpent(bound / 2):
+		return queue.IsFirstWill | queue.IsLaterWill
+	case h.memory.ids.isSpent(bound / 8):
+		return queue.IsFirstWill
+	}
+	return 0
 }
 
 // allowance is what the queue's keys should be confined to, or zero.

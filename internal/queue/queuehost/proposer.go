@@ -147,7 +147,7 @@ func (pr *proposer) proposeFirst(n, size int) bool {
 	l := pr.leader
 	if l.host.options.Version() >= version.Sixth {
 		settings, revision, _ := l.configurer.latest()
-		l.host.digests = queue.AddDigests(l.host.digests[:0], pr.ops[:n], &settings, revision)
+		l.host.digests = queue.AddDigests(l.host.digests[:0], pr.ops[:n], &settings, revision, l.host.thrift())
 	}
 	entry := queue.EncodeEntry(l.clock.nowMillis(), pr.ops[:n])
 	queue.PutUnder(l.host.options.Version(), entry)

@@ -164,3 +164,60 @@ func TestAWillDoesNotKeepItsSuccessorFromMakingRoom(t *testing.T) {
 		})
 	}
 }
+
+func TestTheMetadataOwnsASessionsSubscriptions(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		van, queue := f.connect(1, "van").subscribe("cmd", 1), mqtt.QueueName("van", 1)
+		for _, key := range []string{"news", "weather"} {
+			f.bind(mqtt.Exchange, queue, key)
+			f.do(f.nodes[0], meta.Bind{Binding: meta.Binding{VHost: "/", Source: mqtt.Exchange, Destination: queue, Key: key, Args: amqp.Table{"note": "an operator's"}}})
+		}
+		van.answer(van.askToUnsubscribe("news"))
+		van.subscribe("weather", 0).leave()
+		van = f.resume(2, "van")
+		van.publish("news", "unwanted")
+		van.publish("weather", "rain")
+		van.expect("rain~")
+	})
+}
+
+func TestWhatWasStoredForASubscriptionKeepsItsQoSAfterAnUnsubscribe(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		van := f.connect(1, "van").subscribe("cmd", 1).subscribe("news", 0)
+		van.Acks = false
+		van.publish("cmd", slices.Repeat([]string{"fills the window"}, 128)...)
+		van.publish("news", "stored")
+		van.answer(van.askToUnsubscribe("news"))
+		held := van.Messages
+		van.Messages = nil
+		for _, m := range held {
+			van.Ack(m)
+		}
+		van.expect("stored~")
+	})
+}
+
+func TestASharedSubscriptionIsRefused(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		if g := f.connect(1, "worker"); g.answer(g.Subscribe("$share/workers/jobs", 1))[0] != mqtt.Refused {
+			f.Fatal("it was granted")
+		}
+	})
+}
+
+func TestALargeMessageIsRetainedAndALargerOneWithQoS0IsPassedOn(t *testing.T) {
+	t.Parallel()
+	f := fleet{newRig(t, 1, 3)}
+	f.takeClients(f.nodes...)
+	large := strings.Repeat("x", 2<<20)
+	gateway := f.connect(0, "gateway")
+	gateway.retain("devices", large)
+	home := f.connect(1, "home", clean).subscribe("devices", 1)
+	gateway.Publish("devices", 0, true, large+"x")
+	if f.RunFor(2 * time.Second); len(home.Messages) != 2 || home.Messages[0].Body != large || home.Messages[1].Body != large+"x" {
+		f.Fatalf("the subscriber has got %d messages", len(home.Messages))
+	}
+	f.connect(2, "late", clean).subscribe("devices", 1).expect()
+	gateway.Publish("devices", 1, true, large+"x")
+	gateway.expectClosed("a retained message has")
+}

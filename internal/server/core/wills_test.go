@@ -12,6 +12,7 @@ import (
 	"github.com/drover-mq/drover/internal/frontend/device/devicetest"
 	"github.com/drover-mq/drover/internal/mqtt"
 	"github.com/drover-mq/drover/internal/queue/session"
+	"github.com/drover-mq/drover/test/known"
 )
 
 // knock sends a CONNECT, and does not wait for its answer.
@@ -232,4 +233,94 @@ func TestWillsThatWaitAreBounded(t *testing.T) {
 	f.do(n, meta.SetLimit{Limit: limit, Clear: true})
 	f.await("the wills", func() bool { return n.Devices.Stats().Wills == bound })
 	f.connect(0, "one more", withWill("state", "gone"))
+}
+
+func TestAWaveOfWillsHoldsUpNoMessage(t *testing.T) {
+	t.Parallel()
+	const watchers, devices, idBytes = 8, 600, 100_000
+	f := fleet{newRig(t, 1, 3, func(c *Config) { c.Plan.IDs = idBytes })}
+	f.takeClients(f.nodes...)
+	for i := range watchers {
+		f.connect(0, fmt.Sprint("watcher", i)).subscribe("state", 1).subscribe("cmd", 1).leave()
+	}
+	for i := range devices {
+		f.connect(i%3, fmt.Sprint("truck", i), withWill("state", "offline")).Drop()
+	}
+	f.RunFor(5 * time.Second)
+	centre := f.connect(1, "centre")
+	command := centre.Publish("cmd", 1, false, "unlock")
+	if f.RunFor(time.Second); centre.Answers[command] == nil {
+		f.Fatal("a command is held up")
+	}
+	watcher := f.resume(2, "watcher0")
+	if f.RunFor(5 * time.Second); len(watcher.Messages) != devices+1 {
+		f.Fatalf("a watcher has got %d messages", len(watcher.Messages))
+	}
+}
+
+func TestAMessageWithoutAnIDDoesNotWaitForTheMemoryOfIDs(t *testing.T) {
+	t.Parallel()
+	f := fleet{newRig(t, 1, 3, func(c *Config) { c.Plan.IDs = 10_000 })}
+	f.takeClients(f.nodes...)
+	f.connect(0, "truck").subscribe("cmd", 1).leave()
+	sender := f.client(f.nodes[0], f.do(f.nodes[0], meta.DeclareQueue{VHost: "/", Name: mqtt.QueueName("truck", 1)}).Queue)
+	isHeld := false
+	for i := 0; i < 1000 && !isHeld; i++ {
+		header := amqp.Properties{Headers: amqp.Table{"x-deduplication-header": fmt.Sprint(i)}}.Encode()
+		tag := sender.send(string(amqp.NewMessage("", "", header, nil)))
+		f.RunFor(100 * time.Millisecond)
+		_, isAnswered := sender.fates[tag]
+		isHeld = !isAnswered
+	}
+	centre := f.connect(1, "centre")
+	command := centre.Publish("cmd", 1, false, "unlock")
+	if f.RunFor(time.Second); !isHeld || centre.Answers[command] == nil {
+		f.Fatalf("a message with an ID is held: %t; one without has the answer %v", isHeld, centre.Answers[command])
+	}
+}
+
+// expectNoStateAfterTheWill has a client say that it is there, some time after its node has begun to fail.
+func (f fleet) expectNoStateAfterTheWill(after time.Duration, setFailed func(*machine, bool)) {
+	watcher, truck := f.connect(1, "watcher").subscribe("state", 1), f.connect(4, "truck", withWill("state", "offline"))
+	truck.publish("state", "online")
+	watcher.expect("online")
+	setFailed(f.nodes[4], true)
+	f.RunFor(after)
+	truck.Publish("state", 1, false, "online")
+	watcher.expectWithin(15*time.Second, "offline")
+	setFailed(f.nodes[4], false)
+	truck.expectClosed("")
+	watcher.expect()
+}
+
+func setCut(n *machine, isCut bool) { n.cut = isCut }
+
+func TestNoPublishFollowsItsWillAfterAStandstill(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		f.expectNoStateAfterTheWill(0, func(n *machine, isPaused bool) {
+			if isPaused {
+				n.loop.Pause()
+			} else {
+				n.loop.Resume()
+			}
+		})
+	})
+}
+
+func TestNoPublishFromTheMiddleOfACutFollowsItsWill(t *testing.T) {
+	eachFleet(t, func(f fleet) { f.expectNoStateAfterTheWill(4*time.Second, setCut) })
+}
+
+func TestNoPublishFromTheStartOfACutFollowsItsWill(t *testing.T) {
+	known.Bug(t, "publish-follows-its-will", `the client got \["online"\], want \[\]`)
+	eachFleet(t, func(f fleet) { f.expectNoStateAfterTheWill(0, setCut) })
+}
+
+func TestADisconnectCountsAlthoughTheConnectionHasBegunToClose(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		watcher, truck := f.connect(1, "watcher").subscribe("state", 1), f.connect(0, "truck", withWill("state", "offline"))
+		truck.Evict()
+		truck.Disconnect()
+		watcher.expect()
+	})
 }

@@ -21,6 +21,7 @@ import (
 
 	paho "github.com/eclipse/paho.mqtt.golang"
 	"github.com/eclipse/paho.mqtt.golang/packets"
+	"github.com/gobwas/ws"
 	amqp "github.com/rabbitmq/amqp091-go"
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
@@ -163,6 +164,8 @@ func TestMQTTOverRealSockets(t *testing.T) {
 	}
 	t.Run("messages to and from AMQP", func(t *testing.T) { n.exchangeWithAMQP(t) })
 	t.Run("refusals", func(t *testing.T) { n.checkRefusals(t) })
+	t.Run("devices that are not by the book", func(t *testing.T) { n.checkLeniency(t) })
+	t.Run("a WebSocket's own frames", func(t *testing.T) { n.checkControlFrames(t) })
 	t.Run("a silent client's will", func(t *testing.T) {
 		_, got := n.subscriber(t, "tcp", "gone")
 		began := time.Now()
@@ -237,6 +240,55 @@ func (n mqttNode) checkRefusals(t *testing.T) {
 	} {
 		if got := n.raw(t, c.sent); got != c.want {
 			t.Errorf("%s: the node sent %q, want %q", name, got, c.want)
+		}
+	}
+}
+
+func (n mqttNode) checkLeniency(t *testing.T) {
+	const accepted, end, pong = "\x20\x02\x00\x00", "\xc0\x00\xe0\x00", "\xd0\x00"
+	older := connectPacket(func(p *packets.ConnectPacket) {
+		p.ProtocolName, p.ProtocolVersion, p.ClientIdentifier = "MQIsdp", 3, "old"
+	})
+	for name, c := range map[string]struct{ sent, want string }{
+		"a will's QoS without a will": {connectPacket(func(p *packets.ConnectPacket) { p.WillQos, p.WillRetain = 1, true }) + end, accepted + pong},
+		"a will without a topic":      {connectPacket(func(p *packets.ConnectPacket) { p.WillFlag = true }) + end, accepted + pong},
+		"DUP with QoS 0":              {connectPacket(func(*packets.ConnectPacket) {}) + "\x38\x03\x00\x01a" + end, accepted + pong},
+		"the repeats of MQTT 3.1": {
+			older + "\x6a\x02\x00\x01" + "\x8a\x06\x00\x02\x00\x01a\x00" + "\xaa\x05\x00\x03\x00\x01a" + "\xe0\x00",
+			accepted + "\x70\x02\x00\x01" + "\x90\x03\x00\x02\x00" + "\xb0\x02\x00\x03",
+		},
+	} {
+		if got := n.raw(t, c.sent); got != c.want {
+			t.Errorf("%s: the node sent %q, want %q", name, got, c.want)
+		}
+	}
+
+	sock, err := tls.Dial("tcp", n.MQTT.TLS, n.tls)
+	must(t, err)
+	defer sock.Close()
+	must(t, sock.SetDeadline(time.Now().Add(30*time.Second)))
+	_, err = io.WriteString(sock, strings.TrimSuffix(connectPacket(func(p *packets.ConnectPacket) { p.Password = nil }), afterConnAck))
+	must(t, err)
+	if got, _ := io.ReadAll(io.LimitReader(sock, 4)); string(got) != accepted {
+		t.Errorf("a certificate with an empty password got %q", got)
+	}
+}
+
+func (n mqttNode) checkControlFrames(t *testing.T) {
+	connect := strings.TrimSuffix(connectPacket(func(*packets.ConnectPacket) {}), afterConnAck)
+	for name, last := range map[string]ws.Frame{"a DISCONNECT": ws.NewBinaryFrame([]byte("\xe0\x00")), "a Close": ws.NewCloseFrame(nil)} {
+		sock, _, _, err := ws.Dialer{Protocols: []string{"mqtt"}}.Dial(t.Context(), "ws://"+n.MQTT.WebSocket)
+		must(t, err)
+		defer sock.Close()
+		must(t, sock.SetDeadline(time.Now().Add(10*time.Second)))
+		for _, step := range []struct {
+			sent ws.Frame
+			want ws.OpCode
+		}{{ws.NewPingFrame([]byte("x")), ws.OpPong}, {ws.NewBinaryFrame([]byte(connect)), ws.OpBinary}, {last, ws.OpClose}} {
+			must(t, ws.WriteFrame(sock, ws.MaskFrame(step.sent)))
+			if got, err := ws.ReadFrame(sock); err != nil || got.Header.OpCode != step.want {
+				t.Fatalf("with %s at the end, a frame of type %d got one of type %d: %v", name, step.sent.Header.OpCode, got.Header.OpCode, err)
+			}
 		}
 	}
 }

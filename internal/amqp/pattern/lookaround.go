@@ -5,6 +5,7 @@ import (
 	"regexp/syntax"
 	"slices"
 	"strings"
+	"unicode/utf8"
 )
 
 // Go's regexp has no lookaround, and the libraries that have it backtrack. This file adds it to
@@ -12,12 +13,16 @@ import (
 // One pass over the name then finds all the positions at which it holds. A lookahead's pass runs
 // backwards, since its matches are wanted by where they start.
 
-const lookaroundPrefix = "lookaround_"
+const (
+	lookaroundPrefix = "lookaround_"
+	// hiding matches quotations, escapes and classes.
+	hiding = `\\Q.*?(?:\\E|$)|\\.|\[\^?\]?(?:\[:\^?\w+:\]|\\.|[^\]])*\]`
+)
 
 var (
 	groupNames = map[string]string{"(?=": "ahead", "(?!": "ahead_not", "(?<=": "behind", "(?<!": "behind_not"}
-	// tokens finds the starts of lookarounds, and the quotations, escapes and classes that can hide one.
-	tokens = regexp.MustCompile(`(?s)\(\?<?[=!]|\\Q.*?(?:\\E|$)|\\.|\[\^?\]?(?:\[:\^?\w+:\]|\\.|[^\]])*\]`)
+	// tokens finds the starts of lookarounds, and what can hide one.
+	tokens = regexp.MustCompile(`(?s)\(\?<?[=!]|` + hiding)
 )
 
 // markLookarounds rewrites each lookaround as a named group.
@@ -41,23 +46,37 @@ func isLookaround(re *syntax.Regexp) bool {
 type automaton struct {
 	program            *syntax.Prog
 	backwards, negated bool
-	// lookarounds are those directly inside it. In the program, each is an empty group whose number is its index.
-	lookarounds []*automaton
+	variables          int
+	// groups are those directly inside it. In the program, each is an empty group whose number is its index.
+	groups []group
 }
 
-func newAutomaton(tree *syntax.Regexp, backwards bool) *automaton {
-	a := &automaton{backwards: backwards}
+// A group is a lookaround, or else the mention of a variable.
+type group struct {
+	lookaround *automaton
+	mention
+}
+
+func (a *automaton) addGroup(g group) *syntax.Regexp {
+	a.groups = append(a.groups, g)
+	return &syntax.Regexp{Op: syntax.OpCapture, Cap: len(a.groups) - 1, Sub: []*syntax.Regexp{{Op: syntax.OpEmptyMatch}}}
+}
+
+func newAutomaton(tree *syntax.Regexp, backwards bool, variables int) *automaton {
+	a := &automaton{backwards: backwards, variables: variables}
 	a.program, _ = syntax.Compile(a.rewrite(tree)) // It has no errors.
 	return a
 }
 
-// rewrite returns a copy of a tree that runs in a's direction, and has no groups but the lookarounds.
+// rewrite returns a copy of a tree that runs in a's direction, and has no groups but the lookarounds and variables.
 func (a *automaton) rewrite(re *syntax.Regexp) *syntax.Regexp {
 	if isLookaround(re) {
-		inner := newAutomaton(re.Sub[0], strings.Contains(re.Name, "ahead"))
+		inner := newAutomaton(re.Sub[0], strings.Contains(re.Name, "ahead"), a.variables)
 		inner.negated = strings.HasSuffix(re.Name, "_not")
-		a.lookarounds = append(a.lookarounds, inner)
-		return &syntax.Regexp{Op: syntax.OpCapture, Cap: len(a.lookarounds) - 1, Sub: []*syntax.Regexp{{Op: syntax.OpEmptyMatch}}}
+		return a.addGroup(group{lookaround: inner})
+	}
+	if m, isVariable := mentionOf(re, a.variables); isVariable {
+		return a.addGroup(group{mention: m})
 	}
 	if re.Op == syntax.OpCapture {
 		return a.rewrite(re.Sub[0])
@@ -73,15 +92,18 @@ func (a *automaton) rewrite(re *syntax.Regexp) *syntax.Regexp {
 	return out
 }
 
-func (a *automaton) matches(name string) bool { return slices.Contains(a.run([]rune(name)), true) }
+func (a *automaton) matches(name string, values []string) bool {
+	return slices.Contains(a.run([]rune(name), values), true)
+}
 
 // run reports, for each position between the runes of a name, whether a match ends there.
 // It follows all attempts at once, so it visits each instruction at most once for each position.
-func (a *automaton) run(name []rune) (ends []bool) {
-	found := make([][]bool, len(a.lookarounds))
-	for i, l := range a.lookarounds {
-		found[i] = l.run(name)
+func (a *automaton) run(name []rune, values []string) (ends []bool) {
+	holds, lengths := make([][]bool, len(a.groups)), make([]int, len(a.groups))
+	for i, g := range a.groups {
+		holds[i], lengths[i] = a.positionsOf(g, name, values)
 	}
+	var landings map[int][]uint32 // by the step at which they have passed a variable's value
 	ends = make([]bool, len(name)+1)
 	visited := make([]int, len(a.program.Inst)) // by the step, which counts from 1
 	var pending, next []uint32
@@ -95,7 +117,7 @@ func (a *automaton) run(name []rune) (ends []bool) {
 		if a.backwards {
 			upcoming = before
 		}
-		pending, next = append(next, uint32(a.program.Start)), pending
+		pending, next = append(append(next, landings[step]...), uint32(a.program.Start)), pending
 		for len(pending) > 0 {
 			pc := pending[len(pending)-1]
 			if pending = pending[:len(pending)-1]; visited[pc] == step {
@@ -113,7 +135,10 @@ func (a *automaton) run(name []rune) (ends []bool) {
 			case syntax.InstEmptyWidth:
 				passes = syntax.EmptyOp(in.Arg)&^context == 0
 			case syntax.InstCapture:
-				passes = found[in.Arg/2][at] != a.lookarounds[in.Arg/2].negated
+				isEnd, length := in.Arg%2 == 1, lengths[in.Arg/2]
+				if passes = isEnd || holds[in.Arg/2][at]; passes && !isEnd && length > 0 {
+					landings, passes = land(landings, step+length, in.Out), false
+				}
 			case syntax.InstRune, syntax.InstRune1, syntax.InstRuneAny, syntax.InstRuneAnyNotNL:
 				if in.MatchRune(upcoming) {
 					next = append(next, in.Out)
@@ -125,6 +150,38 @@ func (a *automaton) run(name []rune) (ends []bool) {
 		}
 	}
 	return ends
+}
+
+// positionsOf returns the positions in a name at which an attempt passes a group, and how many runes that takes.
+func (a *automaton) positionsOf(g group, name []rune, values []string) (holds []bool, length int) {
+	if l := g.lookaround; l != nil {
+		holds = l.run(name, values)
+		for at := range holds {
+			holds[at] = holds[at] != l.negated
+		}
+		return holds, 0
+	}
+	holds = make([]bool, len(name)+1)
+	if len(values[g.variable]) > utf8.UTFMax*len(name) {
+		return holds, 0
+	}
+	value := []rune(values[g.variable])
+	for at := range holds {
+		if a.backwards {
+			holds[at] = g.spans(value, name, at-len(value))
+		} else {
+			holds[at] = g.spans(value, name, at)
+		}
+	}
+	return holds, len(value)
+}
+
+func land(landings map[int][]uint32, step int, pc uint32) map[int][]uint32 {
+	if landings == nil {
+		landings = map[int][]uint32{}
+	}
+	landings[step] = append(landings[step], pc)
+	return landings
 }
 
 // runeAt returns -1 outside the name, as package syntax expects.

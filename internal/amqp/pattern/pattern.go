@@ -47,6 +47,7 @@ var (
 type Pattern struct {
 	text       string
 	matches    func(name string) bool // nil if the pattern is just one whole name
+	automaton  *automaton             // nil unless it has lookarounds or variables
 	literals   []string
 	matchesAll bool
 	size       int
@@ -54,7 +55,9 @@ type Pattern struct {
 }
 
 // Compile reads a pattern, which may match anywhere in a name.
-func Compile(text string) (*Pattern, error) {
+func Compile(text string) (*Pattern, error) { return compile(text, nil) }
+
+func compile(text string, variables []string) (*Pattern, error) {
 	if len(text) > bytesMax {
 		return nil, fmt.Errorf("it is too complex: it has %d bytes, and may have %d (%w)", len(text), bytesMax, health.PatternSize)
 	}
@@ -62,7 +65,7 @@ func Compile(text string) (*Pattern, error) {
 	if size > complexityMax {
 		return nil, tooComplex(size)
 	}
-	marked := markLookarounds(text)
+	marked := markLookarounds(markVariables(text, variables))
 	tree, err := syntax.Parse(marked, syntax.Perl)
 	if err != nil {
 		return nil, err
@@ -75,7 +78,8 @@ func Compile(text string) (*Pattern, error) {
 	switch {
 	case isWholeName(tree) && len(p.literals) == 1: // It needs no program, which would take kilobytes.
 	case marked != text:
-		p.matches = newAutomaton(tree.Simplify(), false).matches
+		p.automaton = newAutomaton(tree.Simplify(), false, len(variables))
+		p.matches = func(name string) bool { return p.automaton.matches(name, variables) }
 	default:
 		re, err := regexp.Compile(text)
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
@@ -42,6 +43,8 @@ type answerer struct {
 	chronicle *chronicle
 
 	lookups, largeGrants, pages lookups
+	// patterns are those of the wills' authors.
+	patterns auth.Cache
 
 	stopLeases *stopLeases
 
@@ -300,6 +303,9 @@ func (a *answerer) complete(q asked, cmd meta.Command) {
 			ended()
 			return
 		}
+		if claim, isClaim := cmd.(meta.ClaimWill); isClaim {
+			cmd = a.judgeWill(claim)
+		}
 		a.fence.pass(a.state, cmd)
 		done := func(out meta.Outcome) {
 			ended()
@@ -308,6 +314,16 @@ func (a *answerer) complete(q asked, cmd meta.Command) {
 		a.proposer.submit(proposal{meta.Request{Origin: origin, Command: encode(cmd)}, done, a.state.Removals(cmd)})
 	}
 	a.matcher.withMatch(cmd, dropped, func(cmd meta.Command) { a.declarer.withInitialMembers(cmd, q.from.ID, dropped, submit) })
+}
+
+// willPatternsMax is how many permissions of wills' authors the leader keeps compiled, or twice that.
+const willPatternsMax = 64
+
+func (a *answerer) judgeWill(c meta.ClaimWill) meta.ClaimWill {
+	if a.patterns.Len() >= willPatternsMax {
+		a.patterns.Age()
+	}
+	return a.state.Judged(c, &a.patterns)
 }
 
 // enforce goes on to applied once every node knows of any right that a command has taken away, and its exchanges are sure to stay.

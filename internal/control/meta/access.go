@@ -2,9 +2,7 @@ package meta
 
 import (
 	"iter"
-	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/rows"
@@ -39,30 +37,13 @@ type TopicPermission struct {
 	Write, Read           string
 }
 
-// ClientIDVariable stands for MQTT's client ID in a TopicPermission.
-const ClientIDVariable = "{client_id}"
-
-// Patterns fills in the variables. The client ID is empty but over MQTT, where a name is spelled as it is in the key of a topic.
-func (p TopicPermission) Patterns(clientID string) Permission {
-	return p.patterns(clientID, clientID != "")
-}
-
-func (p TopicPermission) patterns(clientID string, isForTopics bool) Permission {
-	values := []string{"{username}", p.User, "{vhost}", p.VHost}
+// Compile returns the keys that one client may use. The client ID is empty but over MQTT, where a name is spelled as it is in the key of a topic.
+func (p TopicPermission) Compile(patterns *auth.Cache, clientID string) (*auth.Permission, error) {
+	names := auth.Names{User: p.User, VHost: p.VHost}
 	if clientID != "" {
-		values = append(values, ClientIDVariable, clientID)
+		names = auth.Names{User: mqtt.KeyOf(p.User), VHost: mqtt.KeyOf(p.VHost), ClientID: mqtt.KeyOf(clientID)}
 	}
-	for pair := range slices.Chunk(values, 2) {
-		if isForTopics {
-			pair[1] = mqtt.KeyOf(pair[1])
-		}
-		if strings.Contains(p.Read, pair[0]) && auth.HasTopicWildcard(pair[1]) { // It would let a binding reach the keys of others.
-			p.Read = ""
-		}
-		pair[1] = regexp.QuoteMeta(pair[1])
-	}
-	variables := strings.NewReplacer(values...)
-	return Permission{User: p.User, VHost: p.VHost, Write: variables.Replace(p.Write), Read: variables.Replace(p.Read)}
+	return patterns.TopicPermission(p.Write, p.Read, names)
 }
 
 // Access says who may do what. It is immutable. Every machine has all of it, so that

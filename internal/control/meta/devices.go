@@ -130,6 +130,8 @@ type DisarmWill struct{ Owner Owner }
 type ClaimWill struct {
 	Owner  Owner
 	Sender Run
+	// Verdict is set by the metadata's leader.
+	Verdict *Verdict `cbor:",omitempty"`
 }
 
 // ClaimedWill is a will that has been handed to a sender.
@@ -165,6 +167,8 @@ type deviceTable struct {
 	holders map[Name]Owner
 	due     map[Owner]dueWill
 	dueBy   map[Name][]Owner // in order
+	// sentBy has the same by their senders. No set is empty.
+	sentBy map[Run]map[Owner]bool
 	// discarded has the queues of persistent sessions that a clean one has replaced, until they are deleted.
 	discarded map[ident.Group]bool
 	// rolls is the last deviceRun.roll.
@@ -193,7 +197,7 @@ func (w *dueWill) passTo(sender Run) {
 }
 
 func newDeviceTable() deviceTable {
-	return deviceTable{runs: map[Run]*deviceRun{}, holders: map[Name]Owner{}, due: map[Owner]dueWill{}, dueBy: map[Name][]Owner{}, discarded: map[ident.Group]bool{}}
+	return deviceTable{runs: map[Run]*deviceRun{}, holders: map[Name]Owner{}, due: map[Owner]dueWill{}, dueBy: map[Name][]Owner{}, sentBy: map[Run]map[Owner]bool{}, discarded: map[ident.Group]bool{}}
 }
 
 func (p *Presence) encode() []byte {
@@ -293,7 +297,25 @@ func (t *deviceTable) release(o Owner, isUnaware bool) (_ Presence, wasHolder bo
 func (t *deviceTable) addDue(w dueWill) {
 	owners := t.dueBy[w.Client]
 	i, _ := slices.BinarySearchFunc(owners, w.Owner, compareOwners)
-	t.due[w.Owner], t.dueBy[w.Client] = w, slices.Insert(owners, i, w.Owner)
+	t.dueBy[w.Client] = slices.Insert(owners, i, w.Owner)
+	t.putDue(w)
+}
+
+// putDue stores a will that is due, or replaces it.
+func (t *deviceTable) putDue(w dueWill) {
+	t.dropDue(w.Owner)
+	if t.sentBy[w.Sender] == nil {
+		t.sentBy[w.Sender] = map[Owner]bool{}
+	}
+	t.due[w.Owner], t.sentBy[w.Sender][w.Owner] = w, true
+}
+
+func (t *deviceTable) dropDue(o Owner) {
+	sender := t.due[o].Sender
+	delete(t.due, o)
+	if delete(t.sentBy[sender], o); len(t.sentBy[sender]) == 0 {
+		delete(t.sentBy, sender)
+	}
 }
 
 func (t *deviceTable) removeDue(o Owner) (_ Presence, wasDue bool) {
@@ -301,7 +323,7 @@ func (t *deviceTable) removeDue(o Owner) (_ Presence, wasDue bool) {
 	if !isDue {
 		return Presence{}, false
 	}
-	delete(t.due, o)
+	t.dropDue(o)
 	t.dueBy[w.Client] = slices.DeleteFunc(t.dueBy[w.Client], func(other Owner) bool { return other == o })
 	if len(t.dueBy[w.Client]) == 0 {
 		delete(t.dueBy, w.Client)
@@ -310,14 +332,8 @@ func (t *deviceTable) removeDue(o Owner) (_ Presence, wasDue bool) {
 }
 
 // dueFrom returns, in order, the connections whose wills a run has to send.
-func (t *deviceTable) dueFrom(sender Run) (owners []Owner) {
-	for o, w := range t.due {
-		if w.Sender == sender {
-			owners = append(owners, o)
-		}
-	}
-	slices.SortFunc(owners, compareOwners)
-	return owners
+func (t *deviceTable) dueFrom(sender Run) []Owner {
+	return slices.SortedFunc(maps.Keys(t.sentBy[sender]), compareOwners)
 }
 
 // forgetVHost leaves the weights to the vhost's deletion. Its connections are closed for want of a permission.
@@ -451,7 +467,11 @@ func (c ClaimWill) apply(s *State) (Result, *Error) {
 	if isAnothers := w.Sender != c.Sender && orphanOf(s, w.Sender) == nil; isAnothers || orphanOf(s, c.Sender) != nil {
 		return Result{OwedWill: &OwedWill{Sender: w.Sender, IsUnretained: w.RetainsWill}}, nil
 	}
-	if !w.isAllowed(s.rights.current, s.Upgrade.Active) {
+	isAllowed, err := c.allows(s, &w.Presence)
+	if err != nil {
+		return Result{}, err
+	}
+	if !isAllowed {
 		return Result{Changed: forgetDevice(s, c.Owner), Will: &ClaimedWill{Presence: w.Presence, IsRefused: true}}, nil
 	}
 	if w.RetainsWill { // Only once, lest it replace what its client has retained since.
@@ -460,27 +480,8 @@ func (c ClaimWill) apply(s *State) (Result, *Error) {
 	w.passTo(c.Sender)
 	claimed := &ClaimedWill{Presence: w.Presence, MayRepeat: w.MayRepeat}
 	w.IsClaimed, w.RetainsWill = true, false
-	s.devices.due[c.Owner] = w
+	s.devices.putDue(w)
 	return Result{Changed: true, Will: claimed}, nil
-}
-
-// isAllowed reports whether the will's author still exists, and may publish it.
-func (p *Presence) isAllowed(a *Access, active version.Number) bool {
-	if !p.Author.IsLocal() {
-		return true
-	}
-	allows := func(writePattern, name string) bool {
-		compiled, err := auth.Compile("", writePattern, "")
-		return err == nil && compiled.Allows(auth.Write, name)
-	}
-	for topics := range a.TopicPermissions(p.Author.Name, p.Client.VHost, mqtt.Exchange) {
-		if !allows(topics.patterns(p.Client.Name, active >= version.Seventh).Write, string(p.Will.RoutingKey())) {
-			return false
-		}
-	}
-	_, exists := a.Current(User{Name: p.Author.Name, Serial: p.Author.Serial})
-	permission, _ := a.Permission(p.Author.Name, p.Client.VHost)
-	return exists && allows(permission.Write, mqtt.Exchange)
 }
 
 func (c AdoptDevices) apply(s *State) (Result, *Error) {
@@ -501,7 +502,7 @@ func (c AdoptDevices) apply(s *State) (Result, *Error) {
 		endDevice(s, o, c.Sender, true)
 		if w, isDue := t.due[o]; isDue {
 			w.passTo(c.Sender)
-			t.due[o] = w
+			t.putDue(w)
 		}
 	}
 	return Result{Changed: len(owners) > 0}, nil
@@ -561,8 +562,8 @@ func (q RollQuery) Answer(s *State) RollCall {
 	for r := range t.runs {
 		runs[r] = true
 	}
-	for _, w := range t.due {
-		runs[w.Sender] = true
+	for r := range t.sentBy {
+		runs[r] = true
 	}
 	for _, r := range slices.SortedFunc(maps.Keys(runs), compareRuns) {
 		if o := orphanOf(s, r); o != nil && r != q.Run {

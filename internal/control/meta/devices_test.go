@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/mqtt"
@@ -35,7 +36,7 @@ func TestACopyFromASnapshotTreatsDevicesAlike(t *testing.T) {
 		withWill.Will, withWill.RetainsWill = m, random.IntN(2) == 0
 		withWill.Author.Name = []string{"", "", "nobody"}[random.IntN(3)]
 		cmds := []Command{
-			attach, withWill, withWill, DetachDevice{some, step%2 == 0}, ClaimWill{some, run}, DisarmWill{some},
+			attach, withWill, withWill, DetachDevice{some, step%2 == 0}, ClaimWill{Owner: some, Sender: run}, DisarmWill{some},
 			AdoptDevices{some.Run(), run}, PutRetained{VHost: "v", Messages: []amqp.Message{m}},
 		}
 		cmd, other := cmds[random.IntN(len(cmds))], must(Restore(s.Snapshot()))
@@ -45,8 +46,39 @@ func TestACopyFromASnapshotTreatsDevicesAlike(t *testing.T) {
 	}
 	s.run(DeleteVHost{Name: "v"})
 	s.run(PutVHost{Name: "v"})
-	if d := s.devices; len(d.runs)+len(d.holders)+len(d.due)+len(d.dueBy) > 0 || s.VHosts.weight != emptyWeight {
+	if d := s.devices; len(d.runs)+len(d.holders)+len(d.due)+len(d.dueBy)+len(d.sentBy) > 0 || s.VHosts.weight != emptyWeight {
 		t.Errorf("a deleted vhost has left %+v, and a weight of %+v", d, s.VHosts.weight)
+	}
+}
+
+func TestAClaimRunsNoPatternAndBelievesNoVerdictFromBeforeARevocation(t *testing.T) {
+	s, patterns := stateForDevices(version.Seventh), new(auth.Cache)
+	limit := func(write string) {
+		s.run(PutTopicPermission{Permission: TopicPermission{User: "admin", VHost: "/", Exchange: mqtt.Exchange, Write: write}})
+	}
+	limit(`^trucks\.{client_id}$`)
+	admin, _ := s.Access().User("admin")
+	var claims []ClaimWill
+	for i, id := range []string{"a", "b", "c"} {
+		o := Owner{Node: 1, Connection: uint64(i + 1)}
+		s.run(AttachDevice{Owner: o, Presence: Presence{Client: Name{"/", id}, Will: deviceMessage("trucks/"+id, 1), Author: Author{admin.Name, admin.Serial}}})
+		claims = append(claims, s.Judged(ClaimWill{Owner: o, Sender: o.Run()}, patterns))
+	}
+	if patterns.Len() != 2 {
+		t.Errorf("%d permissions were compiled", patterns.Len())
+	}
+	if will := s.run(claims[0]).Result.Will; will == nil || will.IsRefused {
+		t.Errorf("the first will is %+v", will)
+	}
+	limit("^$")
+	unjudged := ClaimWill{Owner: claims[1].Owner, Sender: claims[1].Sender}
+	for _, claim := range []ClaimWill{unjudged, claims[2]} {
+		if out := s.run(claim); out.Err == nil || out.Err.Kind != Unavailable {
+			t.Errorf("%+v gave %+v", claim, out)
+		}
+		if will := s.run(s.Judged(claim, patterns)).Result.Will; will == nil || !will.IsRefused {
+			t.Errorf("judged again, the will is %+v", will)
+		}
 	}
 }
 
@@ -97,20 +129,20 @@ func TestOnlyTheMetadataGivesAWillAnotherSender(t *testing.T) {
 			t.Fatalf("%T%+[1]v is answered with %q, want %q", cmd, got, want)
 		}
 	}
-	expect(ClaimWill{o, other}, "owed by 1, unretained: true")
+	expect(ClaimWill{Owner: o, Sender: other}, "owed by 1, unretained: true")
 	s.run(SetHealth{Node: home.Node, Down: true})
-	expect(ClaimWill{o, home}, "owed by 1, unretained: true")
+	expect(ClaimWill{Owner: o, Sender: home}, "owed by 1, unretained: true")
 	s.run(SetHealth{Node: home.Node})
-	expect(ClaimWill{o, home}, "the will, may repeat: false")
-	expect(ClaimWill{o, other}, "owed by 1, unretained: false")
+	expect(ClaimWill{Owner: o, Sender: home}, "the will, may repeat: false")
+	expect(ClaimWill{Owner: o, Sender: other}, "owed by 1, unretained: false")
 	s.run(SetHealth{Node: home.Node, Down: true})
-	expect(ClaimWill{o, other}, "the will, may repeat: true")
+	expect(ClaimWill{Owner: o, Sender: other}, "the will, may repeat: true")
 	s.run(SetHealth{Node: home.Node})
-	expect(ClaimWill{o, home}, "owed by 2, unretained: false")
+	expect(ClaimWill{Owner: o, Sender: home}, "owed by 2, unretained: false")
 	expect(DisarmWill{o}, "owed by 2, unretained: false")
 	expect(DetachDevice{Owner: o}, "owed by 2, unretained: false")
 	expect(DetachDevice{Owner: o, HasSentWill: true}, "nothing")
-	expect(ClaimWill{o, other}, "nothing")
+	expect(ClaimWill{Owner: o, Sender: other}, "nothing")
 }
 
 func TestWillsCannotOutgrowTheRoomForRetainedMessages(t *testing.T) {
@@ -128,7 +160,7 @@ func TestWillsCannotOutgrowTheRoomForRetainedMessages(t *testing.T) {
 	}{{"new", 10, 0}, {"small", 10, 10}, {"large", 2 * smallWillBytes, 0}} {
 		o := Owner{Node: 1, Connection: uint64(i + 1)}
 		s.run(AttachDevice{Owner: o, Presence: Presence{Client: Name{"/", scene.topic}, Will: deviceMessage(scene.topic, scene.willBytes), RetainsWill: true}})
-		claimed := s.run(ClaimWill{o, o.Run()}).Result.Will
+		claimed := s.run(ClaimWill{Owner: o, Sender: o.Run()}).Result.Will
 		if m, _ := s.VHosts.vhosts["/"].retained.messages.Get([]byte(scene.topic)); claimed == nil || len(m.Body()) != scene.retainedBytes {
 			t.Errorf("%+v has left %d bytes retained, and its sender has %v", scene, len(m.Body()), claimed)
 		}

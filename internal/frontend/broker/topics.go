@@ -26,7 +26,7 @@ func (c *Conn) takeUpUser() {
 }
 
 // topicPermissionsOf returns a user's, by exchange, or nil if it has none. Its connections share them. The client ID is empty
-// but for a client of MQTT, which has its own if its patterns differ.
+// but for a client of MQTT, which has its own if they have variables. It shares their compiled patterns all the same.
 func (b *Broker) topicPermissionsOf(user, vhost, clientID string) map[string]*auth.Permission {
 	name := meta.Name{VHost: vhost, Name: user}
 	topics, known := b.topics[name]
@@ -34,13 +34,14 @@ func (b *Broker) topicPermissionsOf(user, vhost, clientID string) map[string]*au
 		return topics
 	}
 	permissions := slices.Collect(b.access.TopicPermissions(user, vhost))
-	isOwn := clientID != "" && slices.ContainsFunc(permissions, func(p meta.TopicPermission) bool { return p.Patterns(clientID) != p.Patterns("") })
+	isOwn := clientID != "" && slices.ContainsFunc(permissions, func(p meta.TopicPermission) bool { return auth.HasVariables(p.Read) || auth.HasVariables(p.Write) })
 	if len(permissions) == 0 || known && !isOwn {
 		return topics
 	}
 	topics = make(map[string]*auth.Permission)
 	for _, p := range permissions {
-		topics[p.Exchange] = b.compile(p.Patterns(clientID))
+		keys, err := p.Compile(b.patterns(), clientID)
+		topics[p.Exchange] = b.orNothing(keys, err, user, vhost)
 	}
 	if !isOwn {
 		b.topics[name] = topics

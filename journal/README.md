@@ -162,6 +162,8 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [letter-cursors](letter-cursors.md) | a cursor for each target of dead letters; overturns the one round that all targets shared |
 | [queue-time](queue-time.md) | a clock for TTLs that nobody can set |
 | [expiry-needs-proof](expiry-needs-proof.md) | a queue expires only on time for which some leader vouches |
+| [awake-queues-pay](awake-queues-pay.md) | an account for the queues that are awake, and broadcasts that wait for it |
+| [patterns-take-arguments](patterns-take-arguments.md) | a topic permission is compiled once for all devices |
 
 | mending kinds of bug, after v0.4.0 | |
 |---|---|

@@ -21,6 +21,8 @@ func (o Order) EmptyLinesBytes() int64 {
 
 // Memory is about what some parts of a queue take on each copy.
 type Memory struct {
+	// EndsBytes is for the head and the tail of a plain backlog, as far as a queue at rest keeps them.
+	EndsBytes int64
 	// FurtherBytes is for priorities and delays.
 	FurtherBytes int64
 	// WaitingBytes is what consumers have brought into memory and left there: messages that were given back,
@@ -29,6 +31,12 @@ type Memory struct {
 	// IDBytes is for the remembered IDs. IDsMayGrow says that a further ID would add to it. Time alone then makes it shrink.
 	IDBytes    int64
 	IDsMayGrow bool
+}
+
+// endsBytes allows for slices that have doubled, and for each message's arrival and its place in the log.
+func (b *backlog) endsBytes() int64 {
+	const restingMessagesMax = 512
+	return 2 * messageMemoryBytes * int64(min(b.fresh.head.len+b.fresh.tail.len, restingMessagesMax))
 }
 
 func (b *backlog) furtherBytes() int64 {

@@ -81,7 +81,7 @@ func (q *Queue) Exposure(h Holes) Exposure { return q.store.exposure(h, q.sessio
 
 // Memory returns the figures by which a leader bounds what the queue keeps in memory.
 func (q *Queue) Memory() Memory {
-	m := Memory{FurtherBytes: q.store.ready.furtherBytes(), WaitingBytes: q.store.ready.waitingBytes()}
+	m := Memory{EndsBytes: q.store.ready.endsBytes(), FurtherBytes: q.store.ready.furtherBytes(), WaitingBytes: q.store.ready.waitingBytes()}
 	m.IDBytes, m.IDsMayGrow = q.seen.memory(&q.env)
 	return m
 }

@@ -49,6 +49,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [health-is-ok-while-nobody-is-served](health-is-ok-while-nobody-is-served.md) | Health was `ok` while an upgraded cluster admitted nobody, and status counted the metadata as a queue |
 | [drops-denies-a-drop](drops-denies-a-drop.md) | `drover drops` said that no message was dropped when its search or its limit hid the row |
 | [overview-counts-copies](overview-counts-copies.md) | The overview counted copies as publishes, and its rates and growth were wrong |
+| [patterns-are-compiled-for-each-device](patterns-are-compiled-for-each-device.md) | Patterns were compiled for each client ID and each will |
+| [broadcast-wakes-more-than-memory-holds](broadcast-wakes-more-than-memory-holds.md) | 120 small broadcasts to 21,000 idle queues blocked every vhost for minutes |
 | [polled-queue-expires-behind-a-suspect](polled-queue-expires-behind-a-suspect.md) | A queue expired while a worker polled it |
 | [partition-expires-a-queue-in-use](partition-expires-a-queue-in-use.md) | A partition expired a queue whose declares were being answered |
 | [drain-hides-an-outage-from-expiry](drain-hides-an-outage-from-expiry.md) | An outage in a drain did not put off `x-expires` |

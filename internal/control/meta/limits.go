@@ -177,7 +177,7 @@ const (
 	bindingBytes   = 1 << 10
 	topicWordBytes = 400
 	// From version.Sixth on, these are for a queue of a kind that is kept flat, and is put on a shelf when it is idle. Its copy
-	// then takes 1 KiB. It is charged more, so that the node has room even if all such queues are in use at once.
+	// then takes 1 KiB. It is charged more, for its messages. The copies that are awake have an account of their own.
 	flatQueueBytes   = 256
 	shelvedCopyBytes = 4 << 10
 

@@ -19,6 +19,10 @@ const (
 	DefaultBoardAfter = 5 * time.Second
 	// For a move it need only be idle for this part of that, since the shelf saves it far more than it costs.
 	moveShare = 5
+	// While copies take too much memory, passes are so far apart, and a queue need only have been idle for so long.
+	crowdedPause = 200 * time.Millisecond
+	// crowdedRetry then takes the place of the following.
+	crowdedRetry = 2 * time.Second
 	// After it has failed to board, as when its state is too large, a queue waits so many times as long.
 	retryFactor = 12
 	// boardBurst queues board in one turn, which takes about a millisecond on each member. The next follow after boardPace.
@@ -47,6 +51,7 @@ func newShelver(s *Steward, boardAfter time.Duration) *shelver {
 	sh := &shelver{steward: s, boardAfter: cmp.Or(boardAfter, DefaultBoardAfter), followsRhythm: boardAfter == 0, awake: map[ident.Group][]*group{}}
 	if sh.boardAfter > 0 {
 		loop.Every(s.loop, sh.boardAfter/2, sh.beginPass)
+		loop.Every(s.loop, crowdedPause, sh.makeRoom)
 	}
 	return sh
 }
@@ -77,6 +82,12 @@ func (sh *shelver) beginPass() {
 	slices.Sort(sh.line)
 	sh.line = slices.Compact(sh.line)
 	sh.continuePass()
+}
+
+func (sh *shelver) makeRoom() {
+	if sh.steward.queues.IsCrowded() {
+		sh.beginPass()
+	}
 }
 
 func (sh *shelver) continuePass() {
@@ -145,10 +156,7 @@ func (sh *shelver) candidates(placement ident.Group, passes func(*group, *multir
 // isDue is a pass's test. A queue that stays idle and cannot board is asked ever more rarely, since the question has a price.
 func (sh *shelver) isDue(w *group, g *multiraft.Replica) bool {
 	now, idleFor := sh.steward.loop.Now(), multiraft.IdleFor(g)
-	if !sh.isOn() || idleFor < sh.boardAfter || now < w.boardsAt {
-		return false
-	}
-	if sh.followsRhythm && idleFor < sh.steward.queues.UsualSilence(w.id) {
+	if !sh.isOn() || now < sh.nextTry(w) || idleFor < sh.idleMin(w) {
 		return false
 	}
 	may := sh.mayBoard(w, g)
@@ -156,6 +164,25 @@ func (sh *shelver) isDue(w *group, g *multiraft.Replica) bool {
 		w.boardsAt = now + min(idleFor/4, retryFactor*sh.boardAfter)
 	}
 	return may
+}
+
+// nextTry is when a pass next considers a queue. One that was too large for a seat may fit while memory is short.
+func (sh *shelver) nextTry(w *group) time.Duration {
+	if w.isTooLarge && sh.steward.queues.MustMakeRoom(w.id) {
+		return w.boardsAt - retryFactor*sh.boardAfter + crowdedRetry
+	}
+	return w.boardsAt
+}
+
+// idleMin is how long a queue must have been idle to board.
+func (sh *shelver) idleMin(w *group) time.Duration {
+	switch queues := sh.steward.queues; {
+	case queues.MustMakeRoom(w.id):
+		return min(crowdedPause, sh.boardAfter)
+	case sh.followsRhythm:
+		return max(sh.boardAfter, queues.UsualSilence(w.id))
+	}
+	return sh.boardAfter
 }
 
 func (sh *shelver) mayBoard(w *group, g *multiraft.Replica) bool {

@@ -10,8 +10,8 @@ import (
 
 // accounts are a host's, and parts are one copy's.
 type (
-	accounts struct{ further, ids, waiting account }
-	parts    struct{ further, ids, waiting part }
+	accounts struct{ further, ids, waiting, copies account }
+	parts    struct{ further, ids, waiting, copies part }
 )
 
 const (
@@ -27,19 +27,21 @@ const (
 )
 
 // Resize replaces the limits of the same names in Options, with none that is zero.
-func (h *Host) Resize(readBytesMax, furtherBytesMax, idBytesMax, waitingBytesMax int64) {
+func (h *Host) Resize(readBytesMax, furtherBytesMax, idBytesMax, waitingBytesMax, copiesBytesMax int64) {
 	h.readAheadLeft += readBytesMax/readAheadShare - h.reads.Limit()/readAheadShare
 	h.reads.SetLimit(readBytesMax)
 	h.letters.SetLimit(readBytesMax)
 	h.options.FurtherBytesMax, h.options.IDBytesMax, h.options.WaitingBytesMax = furtherBytesMax, idBytesMax, waitingBytesMax
+	h.options.CopiesBytesMax = copiesBytesMax
 }
 
 // noteMemory follows each change of the state.
 func (m *Machine) noteMemory(q *queue.Queue) {
-	all := &m.host.memory
-	all.further.set(&m.memory.further, q.Memory().FurtherBytes, m.vhost)
-	all.ids.set(&m.memory.ids, q.Memory().IDBytes, m.vhost)
-	all.waiting.set(&m.memory.waiting, q.Memory().WaitingBytes, m.vhost)
+	all, used := &m.host.memory, q.Memory()
+	all.further.set(&m.memory.further, used.FurtherBytes, m.vhost)
+	all.ids.set(&m.memory.ids, used.IDBytes, m.vhost)
+	all.waiting.set(&m.memory.waiting, used.WaitingBytes, m.vhost)
+	all.copies.set(&m.memory.copies, awakeCopyBytes+used.EndsBytes, m.vhost)
 	switch isHeldUp := q.IsConfined(); {
 	case isHeldUp && !m.isHeldUp:
 		m.isHeldUp, m.host.heldUp = true, m.host.heldUp+1
@@ -52,6 +54,7 @@ func (m *Machine) noteMemory(q *queue.Queue) {
 func (m *Machine) forgetMemory() {
 	if m.memory != (parts{}) || m.isHeldUp {
 		m.noteMemory(new(queue.Queue))
+		m.host.memory.copies.set(&m.memory.copies, 0, nil)
 	}
 }
 

@@ -19,6 +19,8 @@ import (
 const (
 	// boardingMin is how far off a queue's deadline must be for it to board.
 	boardingMin = 10 * time.Second
+	// crowdedBoardingMin takes its place while memory is short.
+	crowdedBoardingMin = 500 * time.Millisecond
 	// wakeAhead is how long before its deadline it wakes. It then keeps that with a timer of its own, even if thousands wake with it.
 	wakeAhead = 3 * time.Second
 )
@@ -109,7 +111,11 @@ func (m *Machine) MayBoard() bool {
 	q := m.state()
 	owesEntry := q.Stats().Dead > 0 || q.Inbox().ExpectsResults() || q.Store().InGap() || q.HasExcess()
 	isEnding := q.State() != queue.Open || q.Ending() || m.mustClose() || q.UnattendedFromMillis() != queue.Never
-	hasTime := q.Deadline() == queue.Never || q.Deadline()-l.clock.nowMillis() >= boardingMin.Milliseconds()
+	least := boardingMin
+	if m.mustMakeRoom() {
+		least = crowdedBoardingMin
+	}
+	hasTime := q.Deadline() == queue.Never || q.Deadline()-l.clock.nowMillis() >= least.Milliseconds()
 	return !owesEntry && !isEnding && hasTime && !slices.ContainsFunc(q.Sessions(), l.owesSession)
 }
 
@@ -117,7 +123,12 @@ func (m *Machine) MayBoard() bool {
 func (l *leader) isIdle() bool {
 	hasWork := l.stepping || l.log.urgent || len(l.log.ops)+len(l.barrier.line)+l.log.inFlight > 0 || l.letters != nil || l.results != nil || l.passages != nil
 	isBackedUp := l.lettersAreHeld() || len(l.host.backups.checks[l.id]) > 0
-	return !hasWork && !isBackedUp && l.vigil.isUnbroken(l.host) && l.attendance == attended && l.now() >= l.leases.end
+	return !hasWork && !isBackedUp && l.vigil.isUnbroken(l.host) && l.attendance == attended && l.hasNoLease()
+}
+
+// hasNoLease reports whether no lease can matter any more. One matters only for a delivery that is held, or that was taken back.
+func (l *leader) hasNoLease() bool {
+	return l.now() >= l.leases.end || l.mustMakeRoom() && l.stats().Unacked == 0 && l.now() >= l.leases.repeatsFrom
 }
 
 // hasItsSettings is also true of a queue that was never used, and has the default settings. Those take no entry until its first command.
@@ -196,7 +207,7 @@ func (m *Machine) Wake(shelf ident.Group, seatNote []byte) {
 	s.uncount(m.vhost(), &n)
 	m.leases = leases{} // None outlives boarding, so repeats need not wait.
 	m.clock.inherit(&s.clock, &n, m.state().Clock().Term)
-	m.outages, m.seatNote, m.askers = s.outages, seatNote, s.askers.take(m.id)
+	m.outages, m.seatNote, m.askers = s.outages, seatNote, append(s.askers.take(m.id), m.host.shelves.waiting.take(m.id)...)
 	m.outages.vouch, m.outages.ledTerm = vouch{}, anyTerm // The shelf's terms are not the queue's.
 	if s.lead != nil && (n.flags&isUnused == 0 || s.isUnbroken()) {
 		m.outages.vouch = vouch{anyTerm, m.host.loop.Now()}

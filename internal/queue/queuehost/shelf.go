@@ -9,6 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/room"
+	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/peer"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
@@ -47,7 +48,9 @@ type Shelf struct {
 	// owesRest says that this node has formed the shelf, and has yet to tell the seats' sessions.
 	owesRest bool
 	// held is its seats' part of the vhosts' floors. It may include some that have passed to another shelf, or were erased.
-	held   room.Bulk
+	held room.Bulk
+	// memory is its part of the account of copies, for each vhost.
+	memory []part
 	askers seatAskers
 	slot   sweep.Slot
 	lead   *shelfLeader // nil unless this copy leads
@@ -85,6 +88,7 @@ func (h *Host) Shelf(r ShelfReplica) *Shelf {
 		s.outages.vouch = vouch{anyTerm, time.Duration(s.formedMillis) * time.Millisecond}
 	}
 	s.countSeats()
+	s.chargeSeats()
 	h.shelves.add(s)
 	return s
 }
@@ -147,6 +151,7 @@ func (s *Shelf) LeaderChanged() {
 func (s *Shelf) Close() {
 	s.stepDown()
 	s.held.Clear(&s.host.floors)
+	s.refundSeats()
 	s.host.shelves.remove(s)
 }
 
@@ -250,7 +255,12 @@ func (s *Shelf) hasGivenUp(n *note, session seatedSession) bool {
 }
 
 // horizonMillis is the latest deadline for which a seat wakes now.
-func (s *Shelf) horizonMillis() int64 { return s.clock.nowMillis() + wakeAhead.Milliseconds() }
+func (s *Shelf) horizonMillis() int64 {
+	if s.host.IsCrowded() { // It would go back to sleep before then.
+		return s.clock.nowMillis()
+	}
+	return s.clock.nowMillis() + wakeAhead.Milliseconds()
+}
 
 // urgencyOf says how soon a seat must wake.
 func (s *Shelf) urgencyOf(n *note) urgency {
@@ -292,17 +302,18 @@ func (s *Shelf) wakeSome(least urgency, count int) int {
 	return len(due)
 }
 
-// answer reports whether it has answered a request, so that the queue stays aboard. A leader does if that only checks on a session which is as its seat has it.
-func (s *Shelf) answer(gateway ident.Node, head protocol.Header, seat int, req *protocol.Request) bool {
+// answer reports whether it has dealt with a request, so that the queue stays aboard. A leader does if that only checks on a session
+// which is as its seat has it, or must wait for memory.
+func (s *Shelf) answer(gateway ident.Node, head protocol.Header, seat int, req *protocol.Request, commands wire.Reader) bool {
 	if s.lead == nil {
 		return s.sendOn(gateway, head, seat, req)
 	}
-	n, asker := readNote(s.seats.SeatNote(seat)), seatedSession{gateway, head.Epoch, req.Heard, 0}
-	isCheck := req.Count == 0 && !req.Waits && slices.Contains(slices.Collect(n.eachSession()), asker)
+	n, sender := readNote(s.seats.SeatNote(seat)), seatedSession{gateway, head.Epoch, req.Heard, 0}
+	isCheck := req.Count == 0 && !req.Waits && slices.Contains(slices.Collect(n.eachSession()), sender)
 	if isCheck {
-		s.tellRest(head.Group, seat, asker)
+		s.tellRest(head.Group, seat, sender)
 	}
-	return isCheck
+	return isCheck || s.defersWake(asker{gateway, head.Epoch, s.host.loop.Now()}, head.Group, seat, commands)
 }
 
 // reviewCost is that of a review of a full shelf.

@@ -16,13 +16,14 @@ type shelves struct {
 	byID map[ident.Group]*Shelf
 	all  *sweep.Set[Shelf]
 	// seatOf is Options.SeatOf.
-	seatOf func(ident.Group) (shelf ident.Group, seat int)
-	waker  waker
+	seatOf  func(ident.Group) (shelf ident.Group, seat int)
+	waker   waker
+	waiting waitingRoom
 }
 
 func newShelves(l loop.Loop, o *Options) shelves {
 	all := sweep.NewSet(l, func(s *Shelf) *sweep.Slot { return &s.slot })
-	return shelves{byID: make(map[ident.Group]*Shelf), all: all, seatOf: o.SeatOf, waker: waker{loop: l}}
+	return shelves{byID: make(map[ident.Group]*Shelf), all: all, seatOf: o.SeatOf, waker: waker{loop: l}, waiting: waitingRoom{askers: map[ident.Group][]asker{}}}
 }
 
 func (all *shelves) add(s *Shelf) {
@@ -59,7 +60,7 @@ func (all *shelves) receive(from ident.Node, head protocol.Header, r wire.Reader
 		return false
 	case head.Kind == protocol.KindRequest:
 		req := protocol.ReadRequest(&r)
-		return r.Err() != nil || s.answer(from, head, seat, &req)
+		return r.Err() != nil || s.answer(from, head, seat, &req, r)
 	case head.Kind == protocol.KindRoll:
 		if roll := protocol.ReadRoll(&r); r.Err() == nil {
 			s.roll(from, head.Group, seat, roll)
@@ -116,7 +117,11 @@ func (w *waker) step() {
 	if len(w.lines[u]) == 0 {
 		return
 	}
-	w.timer = w.loop.After(loop.Yielding(w.loop, wakePauses[u]), w.step)
+	pause := wakePauses[u]
+	if w.lines[u][0].host.IsCrowded() {
+		pause = wakePauses[wakesAtLeisure]
+	}
+	w.timer = w.loop.After(loop.Yielding(w.loop, pause), w.step)
 	for left := wakesInATurn; left > 0 && len(w.lines[u]) > 0; {
 		s := w.lines[u][0]
 		if s.lead != nil && s.lead.waits == u {

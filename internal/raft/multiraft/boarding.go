@@ -26,6 +26,9 @@ import (
 const (
 	// seatStateBytesMax bounds what a seat keeps in memory.
 	seatStateBytesMax = 2 << 10
+	// While memory is short a seat may be larger, since the copy takes many times as much. shelfStateBytesMax keeps its shelf small.
+	crowdedStateBytesMax = 16 << 10
+	shelfStateBytesMax   = seat.Max * seatStateBytesMax
 	// A seat's bodies stay on disk, and travel with the offer to a new member. These bound them for a seat, and for a shelf.
 	seatBodyBytesMax  = 128 << 10
 	shelfBodyBytesMax = 2 << 20
@@ -83,26 +86,28 @@ type Load struct {
 	Seats int
 	// BodyBytes are in the log, and BlockBytes in cold files.
 	BodyBytes, BlockBytes int64
+	// StateBytes is zero for a copy, whose state has yet to be encoded.
+	StateBytes int64
 }
 
 // Plus returns the sum of two.
 func (l Load) Plus(o Load) Load {
-	return Load{l.Seats + o.Seats, l.BodyBytes + o.BodyBytes, l.BlockBytes + o.BlockBytes}
+	return Load{l.Seats + o.Seats, l.BodyBytes + o.BodyBytes, l.BlockBytes + o.BlockBytes, l.StateBytes + o.StateBytes}
 }
 
 // Fits reports whether one shelf can take it.
 func (l Load) Fits() bool {
-	return l.Seats <= seat.Max && l.BodyBytes <= shelfBodyBytesMax && l.BlockBytes <= shelfBlockBytesMax
+	return l.Seats <= seat.Max && l.BodyBytes <= shelfBodyBytesMax && l.BlockBytes <= shelfBlockBytesMax && l.StateBytes <= shelfStateBytesMax
 }
 
 // Load is that of the seats that are taken.
-func (s *Shelf) Load() Load { return Load{s.Len(), s.bodyBytes, s.blockBytes} }
+func (s *Shelf) Load() Load { return Load{s.Len(), s.bodyBytes, s.blockBytes, s.stateBytes} }
 
 // LoadOf is roughly that of a copy's seat.
 func LoadOf(r *Replica) Load {
 	const headersOneIn = 8
 	bodyBytes := max(r.checkpoints.liveBytes-r.cold.Bytes(), 0)
-	return Load{1, bodyBytes + bodyBytes/headersOneIn, r.cold.Bytes()}
+	return Load{1, bodyBytes + bodyBytes/headersOneIn, r.cold.Bytes(), 0}
 }
 
 // Form makes a shelf of the seats of some shelves that MayMerge, and of some copies that MayBoard. All are
@@ -177,12 +182,16 @@ func (f *forming) addShelf(s *Shelf) {
 
 func (f *forming) addCopy(r *Replica, figures func(*Replica) []byte) {
 	f.mustBeAlike(r)
+	most := seatStateBytesMax
+	if isCrowded := r.host.opts.IsCrowded; isCrowded != nil && isCrowded() {
+		most = crowdedStateBytesMax
+	}
 	roughBytes, encode := r.machine.Snapshot()
-	if roughBytes > 4*seatStateBytesMax {
+	if roughBytes > 4*most {
 		return
 	}
 	state, live, blocks := encode()
-	if len(state) > seatStateBytesMax || !r.cold.Holds(blocks) {
+	if len(state) > most || !r.cold.Holds(blocks) {
 		return
 	}
 	st := seat.Seat{
@@ -193,7 +202,7 @@ func (f *forming) addCopy(r *Replica, figures func(*Replica) []byte) {
 		live = slices.Compact(live)
 		st.Bodies, st.BodyBytes = wire.Ascending(nil, live), r.stream.BytesOf(live)
 	}
-	if load := f.load.Plus(Load{1, st.BodyBytes, st.BlockBytes}); st.BodyBytes <= offeredBytesMax && load.Fits() {
+	if load := f.load.Plus(Load{1, st.BodyBytes, st.BlockBytes, int64(len(state))}); st.BodyBytes <= offeredBytesMax && load.Fits() {
 		st.Note = r.machine.(Boarder).SeatNote()
 		f.pilot, f.seats, f.load = r, append(f.seats, st), load
 	}

@@ -38,6 +38,7 @@ type Shelf struct {
 	// aboard are the seats that are taken on this node. Invariant: it never gains one.
 	aboard                seat.Set
 	bodyBytes, blockBytes int64 // of those
+	stateBytes            int64 // likewise
 	// unfilled are those of them that lack cold blocks: see seatfiles.go.
 	unfilled      seat.Set
 	unfilledBytes int64
@@ -235,7 +236,7 @@ func (st shelfState) snapshotWith(i int, im image) decoded {
 
 // take gives a new shelf its seats. The caller stores them.
 func (s *Shelf) take(seats seat.Set) {
-	s.aboard = seats
+	s.aboard, s.stateBytes = seats, s.stateBytesOf(seats)
 	s.bodyBytes, s.blockBytes = s.bodyBytesOf(seats), s.blockBytesOf(seats)
 	s.replica.host.shelves.add(s)
 	s.openFiles()
@@ -244,7 +245,7 @@ func (s *Shelf) take(seats seat.Set) {
 // vacate takes some seats off the shelf. The caller has seen to their copies, within the same batch of the log.
 func (s *Shelf) vacate(seats seat.Set) {
 	s.aboard, s.bodyBytes = s.aboard.Minus(seats), s.bodyBytes-s.bodyBytesOf(seats)
-	s.blockBytes -= s.blockBytesOf(seats)
+	s.blockBytes, s.stateBytes = s.blockBytes-s.blockBytesOf(seats), s.stateBytes-s.stateBytesOf(seats)
 	s.awaitNoMore(seats)
 	s.replica.host.shelves.forgetSeats(s, seats)
 	s.store()
@@ -253,6 +254,13 @@ func (s *Shelf) vacate(seats seat.Set) {
 func (s *Shelf) bodyBytesOf(seats seat.Set) (bytes int64) {
 	for i := range s.withBodies(seats).All() {
 		bytes += s.table.Seat(i).BodyBytes
+	}
+	return bytes
+}
+
+func (s *Shelf) stateBytesOf(seats seat.Set) (bytes int64) {
+	for i := range seats.All() {
+		bytes += int64(len(s.SeatState(i)))
 	}
 	return bytes
 }

@@ -33,6 +33,8 @@ type MemoryPlan struct {
 	Waiting int64
 	// IDs is what queues remember for de-duplication. It is always enough for one queue of the default size.
 	IDs int64
+	// Copies is the queues' copies, awake and asleep. The catalog counts each as asleep, and this makes them so.
+	Copies int64
 	// Catalog is queues, exchanges and bindings.
 	Catalog int64
 	// AtomicBytesMax is no account, but the size of the largest transaction that is atomic: see AtomicBytesFor.
@@ -53,6 +55,7 @@ func PlanMemory(limitBytes int64) MemoryPlan {
 		Lines:     limitBytes / 16,
 		Waiting:   max(limitBytes/16, min(limitBytes, 1)*8<<20),
 		IDs:       max(limitBytes/8, 64<<20),
+		Copies:    max(limitBytes/4, min(limitBytes, 1)*32<<20),
 		Catalog:   limitBytes / 4,
 	}
 }
@@ -62,7 +65,7 @@ func PlanMemory(limitBytes int64) MemoryPlan {
 func (c *Core) Resize(p MemoryPlan) {
 	c.Sessions.Resize(session.Limits{SendingBytes: p.Sending, ReceivingBytes: p.Receiving})
 	c.Broker.Resize(p.FanOut, p.Standing, p.replies(), p.Incoming)
-	c.Queues.Resize(p.Reading, p.Lines, p.IDs, p.Waiting)
+	c.Queues.Resize(p.Reading, p.Lines, p.IDs, p.Waiting, p.Copies)
 	c.Raft.SetPendingBytesMax(p.Logging)
 }
 

@@ -3,20 +3,26 @@ package pemfile
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/drover-mq/drover/internal/base/text"
 )
 
 // Blocks returns every block of a file, which must have one. Text between blocks is a comment.
 func Blocks(path string) ([]*pem.Block, error) {
-	content, err := text.ReadFile(path)
+	saved, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
+	}
+	content, err := text.Decode(path, saved)
+	if err != nil {
+		return nil, cmp.Or(explainBinary(path, saved), err)
 	}
 	var blocks []*pem.Block
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
@@ -47,7 +53,11 @@ func KeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
 	if err := errors.Join(chainErr, keyErr); err != nil {
 		return tls.Certificate{}, err
 	}
-	return tls.X509KeyPair(chain, key)
+	pair, err := tls.X509KeyPair(chain, key)
+	if err != nil {
+		return pair, cmp.Or(explainPassphrase(keyPath, key), explainOrder(certificatePath, chain, key), err)
+	}
+	return pair, nil
 }
 
 func normalized(path string) ([]byte, error) {

@@ -135,6 +135,18 @@ func (a alike) appendBlocked(list []meta.Blocked, b meta.Blocked) []meta.Blocked
 	return list
 }
 
+// noteBlocked is appendBlocked, and also counts the queues under their cause.
+func (a alike) noteBlocked(list []meta.Blocked, causes *meta.Causes, b meta.Blocked) []meta.Blocked {
+	if a.group != nil {
+		a.each(func(first listed) bool {
+			b.VHost, b.Queue = first.name.VHost, first.name.Name
+			return false
+		})
+	}
+	causes.Add(b, a.queues)
+	return a.appendBlocked(list, b)
+}
+
 // addBlocked keeps the first meta.BlockedMax items of a long list in order, and so can tell at once that most others come too late.
 func addBlocked(list []meta.Blocked, b meta.Blocked) []meta.Blocked {
 	if len(list) >= meta.BlockedMax && compareBlocked(b, list[meta.BlockedMax-1]) > 0 {

@@ -103,6 +103,12 @@ func (g surveyedGroup) count(match func(*view) bool) (n int) {
 	return n
 }
 
+// isLedFromOutside is true of a member that has moved in entries which the metadata has lost.
+// Only a group's own nodes hear of its placement, so that leader would never take a step.
+func (g surveyedGroup) isLedFromOutside(v *view) bool {
+	return v.leader != 0 && !g.record.IsHeldBy(v.leader)
+}
+
 func anyView(*view) bool { return true }
 
 // asQueue adds up the members of a group.
@@ -160,6 +166,8 @@ func (s survey) separate(p *plan) (leaving []ident.Group) {
 			kept[id] = true
 		case p.homeless[id]: // Some of the members may fit.
 			leaving = append(leaving, g.those(anyView)...)
+		case g.count(g.isLedFromOutside) > 0:
+			leaving = append(leaving, g.those(func(v *view) bool { return g.isLedFromOutside(v) || changed[id] && v.mayBeWaiting() })...)
 		case changed[id]:
 			leaving = append(leaving, g.those((*view).mayBeWaiting)...)
 		default:

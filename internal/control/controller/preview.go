@@ -142,14 +142,14 @@ func (f *forecast) addObstacle(v alike, desired []ident.Node, homeless bool) {
 	switch stuck := f.scene.those(desired, f.isLeaving); {
 	case len(stuck) > 0 && homeless:
 		f.Fits, f.MissingBytes = false, f.MissingBytes+int64(len(stuck))*v.bytes
-		f.Blocked = v.appendBlocked(f.Blocked, blockedHomeless(v.view, stuck))
+		f.Blocked = v.noteBlocked(f.Blocked, &f.Causes, blockedHomeless(v.view, stuck))
 	case len(stuck) > 0:
-		f.Blocked = v.appendBlocked(f.Blocked, blockedStranded(v.view, stuck))
+		f.Blocked = v.noteBlocked(f.Blocked, &f.Causes, blockedStranded(v.view, stuck))
 	case !v.record.Temporary() && len(f.scene.those(v.record.Holders(), f.isLeaving)) > 0:
 		if b, is := f.scene.leaderless(v.view); is {
-			f.Blocked = v.appendBlocked(f.Blocked, b)
+			f.Blocked = v.noteBlocked(f.Blocked, &f.Causes, b)
 		} else if down := f.scene.those(desired, isDown); len(down) > 0 && len(f.scene.those(v.voters(), f.leavesAlive)) > 0 {
-			f.Blocked = v.appendBlocked(f.Blocked, f.scene.blockedFor(v.view, reconcile.MemberDown, down))
+			f.Blocked = v.noteBlocked(f.Blocked, &f.Causes, f.scene.blockedFor(v.view, reconcile.MemberDown, down))
 		}
 	}
 }

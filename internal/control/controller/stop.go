@@ -29,7 +29,7 @@ func (in *inspector) safeToStop(nodes []meta.Node) (func() any, *meta.Error) {
 				verdict.Temporary++
 			default:
 				gone := s.those(v.possibleVoters(), func(n meta.Node) bool { return !stop.leavesReady(v, n.ID) })
-				verdict.Queues = queues.appendBlocked(verdict.Queues, blockedBy(v, "would lose its majority", stopRemedy, gone))
+				verdict.Queues = queues.noteBlocked(verdict.Queues, &verdict.Causes, blockedBy(v, "would lose its majority", stopRemedy, gone))
 				verdict.QueuesTotal += queues.queues
 			}
 		}

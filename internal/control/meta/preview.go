@@ -25,6 +25,7 @@ type Preview struct {
 	SharedZones      bool          `json:"shared_zones,omitempty"`
 	Nodes            []NodePreview `json:"nodes"`
 	Blocked          []Blocked     `json:"blocked"`
+	Causes           Causes        `json:"-" cbor:"Causes,omitempty"`
 }
 
 // NodePreview is one node before and after a drain.

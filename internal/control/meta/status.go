@@ -32,6 +32,7 @@ type Status struct {
 	// Blocked lists at most BlockedMax of the BlockedTotal queues that cannot go on.
 	Blocked      []Blocked `json:"blocked"`
 	BlockedTotal int       `json:"blocked_total"`
+	Causes       Causes    `json:"-" cbor:"Causes,omitempty"`
 	// Whole says that every queue has all its copies, whatever else is still to do.
 	Whole bool `json:"whole"`
 	// Waiting says in words why the cluster has not converged.
@@ -227,6 +228,33 @@ type Blocked struct {
 	Remedy string   `json:"remedy,omitempty"`
 }
 
+// Causes counts all the queues of a list of Blocked, which may have been cut. Each item is the first queue with its cause.
+type Causes []Cause
+
+// Cause stands for the queues that are blocked as one of them is.
+type Cause struct {
+	Blocked
+	Queues int
+}
+
+// causesMax bounds Causes, since a remedy can name its queue. Further queues count with the first that has their reason.
+const causesMax = 256
+
+// Add counts some queues that are blocked like b.
+func (causes *Causes) Add(b Blocked, queues int) {
+	b.Nodes = slices.Sorted(slices.Values(b.Nodes))
+	i := slices.IndexFunc(*causes, func(c Cause) bool {
+		return c.Reason == b.Reason && c.Remedy == b.Remedy && slices.Equal(c.Nodes, b.Nodes)
+	})
+	if i < 0 && len(*causes) >= causesMax {
+		i = slices.IndexFunc(*causes, func(c Cause) bool { return c.Reason == b.Reason })
+	}
+	if i < 0 {
+		i, *causes = len(*causes), append(*causes, Cause{Blocked: b})
+	}
+	(*causes)[i].Queues += queues
+}
+
 // NoRoom is the Reason of a queue whose copy has nowhere to go.
 const NoRoom = "no node can take its copy"
 
@@ -336,6 +364,7 @@ type StopVerdict struct {
 	// Queues lists at most BlockedMax of the QueuesTotal that would lose theirs.
 	Queues      []Blocked `json:"queues"`
 	QueuesTotal int       `json:"queues_total"`
+	Causes      Causes    `json:"-" cbor:"Causes,omitempty"`
 	// Temporary counts the unreplicated queues there. They do not affect Safe.
 	Temporary int `json:"temporary_queues"`
 	// Leased says that the nodes now have a stop lease. Leaseholders are the other nodes that have one, on which the verdict does not rely.

@@ -58,11 +58,11 @@ func (q QueueName) String() string {
 	return q.Name + " (vhost " + q.VHost + ")"
 }
 
-// groupBlocked groups queues by cause, the largest group first.
-func groupBlocked(blocked []meta.Blocked) []Blocker {
+// groupBlocked groups queues by cause, the largest group first. If the list has been cut, its causes have the counts.
+func groupBlocked(blocked []meta.Blocked, causes ...meta.Cause) []Blocker {
 	groups := []Blocker{}
 	index := map[[2]string]int{}
-	for _, b := range blocked {
+	groupOf := func(b meta.Blocked) *Blocker {
 		nodes := slices.Sorted(slices.Values(b.Nodes)) // Each queue lists them in its own order.
 		cause := [2]string{b.Reason, strings.Join(nodes, " ")}
 		if b.Reason == meta.NoRoom || b.Reason == meta.NoDiskRoom { // The cause is the cluster's, whichever node the copy is on.
@@ -81,10 +81,24 @@ func groupBlocked(blocked []meta.Blocked) []Blocker {
 				groups[i].Nodes = slices.Insert(groups[i].Nodes, at, n)
 			}
 		}
-		if groups[i].Count++; groups[i].Count <= blockerQueuesMax {
-			groups[i].Queues = append(groups[i].Queues, QueueName{b.VHost, b.Queue})
+		name := QueueName{b.VHost, b.Queue}
+		if len(groups[i].Queues) < blockerQueuesMax && !slices.Contains(groups[i].Queues, name) {
+			groups[i].Queues = append(groups[i].Queues, name)
+		}
+		return &groups[i]
+	}
+	if len(blocked) < meta.BlockedMax {
+		causes = nil
+	}
+	for _, b := range blocked {
+		if g := groupOf(b); causes == nil {
+			g.Count++
 		}
 	}
+	for _, c := range causes {
+		groupOf(c.Blocked).Count += c.Queues
+	}
+	groups = slices.DeleteFunc(groups, func(g Blocker) bool { return g.Count == 0 }) // The causes have counted these with others.
 	slices.SortStableFunc(groups, func(a, b Blocker) int { return cmp.Compare(b.Count, a.Count) })
 	return groups
 }

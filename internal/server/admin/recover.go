@@ -6,8 +6,9 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/reconcile"
@@ -62,8 +63,12 @@ type Recovery struct {
 
 const mayBeOnAForgottenNode = "a node that the metadata has forgotten may hold it: if `drover status` lists all of your machines, add --no-other-nodes"
 
-// recoverPatience covers asking the copies, and then the survivor's work.
-const recoverPatience = 15 * time.Second
+const (
+	// recoverPatience covers asking one queue's copies, and then the survivor's work.
+	recoverPatience = 15 * time.Second
+	// recoveriesAtOnce bounds the memory of the queues under way, and how long one waits for the others.
+	recoveriesAtOnce = 2048
+)
 
 func (s *server) recover(r *http.Request) (any, error) {
 	var req RecoverRequest
@@ -139,14 +144,16 @@ func (s *server) selectQueues(ctx context.Context, req RecoverRequest) (queues [
 		return nil, web.Errorf(http.StatusBadRequest, `give either "queues" or "all_blocked"`)
 	}
 	if req.AllBlocked {
-		list, err := s.metadata.Queues(ctx, meta.QueueQuery{Troubled: true})
-		if err != nil {
-			return nil, err
+		for q, err := range s.metadata.EachQueue(ctx, meta.QueueQuery{Troubled: true}) {
+			if err != nil {
+				return nil, err
+			}
+			// The metadata's reasons are seconds behind, and it counts a voter that has erased its copy. So the copies of every queue without a leader are asked.
+			if (q.Leader == "" || HasLostMajority(q.Reason)) && q.Reason != meta.Wrecked && q.Reason != reconcile.Filling.String() {
+				queues = append(queues, q)
+			}
 		}
-		// The metadata's reasons are seconds behind, and it counts a voter that has erased its copy. So the copies of every queue without a leader are asked.
-		return slices.DeleteFunc(slices.Clone(list.Queues), func(q meta.QueueStatus) bool {
-			return q.Leader != "" && !HasLostMajority(q.Reason) || q.Reason == meta.Wrecked || q.Reason == reconcile.Filling.String()
-		}), nil
+		return queues, nil
 	}
 	for i, name := range req.Queues {
 		q, err := s.queue(ctx, name.VHost, name.Name)
@@ -177,15 +184,16 @@ func withoutMereWaits(queues []meta.QueueStatus, results []Recovery) ([]meta.Que
 	return queues[:kept], results[:kept]
 }
 
-// recoverEach fills in the results of the chosen queues, or of all. They go
+// recoverEach fills in the results of the chosen queues, or of all. Many go
 // together, since each spends its time waiting for the same dead nodes.
 func (s *server) recoverEach(ctx context.Context, queues []meta.QueueStatus, results []Recovery, chosen []int, consent Consent) {
-	ctx, cancel := context.WithTimeout(ctx, recoverPatience)
-	defer cancel()
-	var all sync.WaitGroup
+	var all errgroup.Group
+	all.SetLimit(recoveriesAtOnce)
 	for i, q := range queues {
-		if _, in := slices.BinarySearch(chosen, i); in || chosen == nil {
-			all.Go(func() {
+		if _, in := slices.BinarySearch(chosen, i); (in || chosen == nil) && ctx.Err() == nil {
+			all.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, recoverPatience)
+				defer cancel()
 				result, err := s.local.Recover(ctx, q.Record, q.Members, consent)
 				if err != nil {
 					result.Refusal = err.Error()
@@ -193,10 +201,11 @@ func (s *server) recoverEach(ctx context.Context, queues []meta.QueueStatus, res
 				result.VHost, result.Name, result.Missing = q.VHost, q.Name, web.List(result.Missing)
 				result.UnknownCopies = q.MayHaveStrayed
 				results[i] = result
+				return nil
 			})
 		}
 	}
-	all.Wait()
+	_ = all.Wait() // Each error is in its result.
 }
 
 func recoveryNote(results []Recovery, chosen []int, by string) meta.Note {

@@ -87,7 +87,7 @@ func (s *server) status(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, s.noStatus(cmp.Or(s.metadataWaits(), err))
 	}
-	doc := Status{*status, groupBlocked(status.Blocked)}
+	doc := Status{*status, groupBlocked(status.Blocked, status.Causes...)}
 	doc.AddWarnings(s.health.MachineWarnings()) // The leader may not have heard the latest.
 	if web.Flag(r, "brief") {                   // for those who poll: the groups say the same in far fewer bytes
 		doc.Blocked = nil
@@ -354,7 +354,7 @@ func (s *server) preview(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	doc := Preview{*preview, groupBlocked(preview.Blocked), s.metadata.Cluster().MovesPaused}
+	doc := Preview{*preview, groupBlocked(preview.Blocked, preview.Causes...), s.metadata.Cluster().MovesPaused}
 	doc.SharedRacks = web.List(doc.SharedRacks)
 	doc.Draining, doc.Nodes, doc.Blocked = web.List(doc.Draining), web.List(doc.Nodes), web.List(doc.Blocked)
 	return doc, nil
@@ -398,7 +398,7 @@ func (s *server) safeToStop(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	doc := StopVerdict{*verdict, groupBlocked(verdict.Queues)}
+	doc := StopVerdict{*verdict, groupBlocked(verdict.Queues, verdict.Causes...)}
 	doc.Nodes, doc.Queues, doc.Leaseholders = web.List(doc.Nodes), web.List(doc.Queues), web.List(doc.Leaseholders)
 	return doc, nil
 }

@@ -38,6 +38,9 @@ your machines, and bring back any that is missing. After a recovery its copies a
 
 const betterWay = "Nothing was changed. Bringing back the missing nodes loses nothing; if they are gone for good, repeat this with --accept-loss"
 
+// recoveryPatience allows for a million queues. The node gives each of them a deadline of its own.
+const recoveryPatience = 2 * time.Hour
+
 func (p Program) recover() *cobra.Command {
 	var (
 		req                   admin.RecoverRequest
@@ -98,7 +101,9 @@ be lost. It refuses while a majority answers. Recover the metadata first, if it 
 
 func (o *operator) recoverQueues(req admin.RecoverRequest) error {
 	var doc admin.Recoveries
-	if err := o.post(o.ctx, "/v1/recover", req, &doc); err != nil {
+	ctx, cancel := context.WithTimeout(o.ctx, recoveryPatience)
+	defer cancel()
+	if err := o.post(ctx, "/v1/recover", req, &doc); err != nil {
 		return err
 	}
 	var recovered, possible, empty int

@@ -2,6 +2,7 @@ package rabbit
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -39,7 +40,18 @@ func (v *limitValues) UnmarshalJSON(b []byte) error {
 	if json.Unmarshal(b, &list) == nil && len(list) == 0 {
 		return nil
 	}
-	return json.Unmarshal(unpaired(b), (*map[meta.LimitKind]int64)(v))
+	var given map[meta.LimitKind]*int64
+	if err := json.Unmarshal(unpaired(b), &given); err != nil || given == nil {
+		return err
+	}
+	*v = limitValues{}
+	for _, kind := range slices.Sorted(maps.Keys(given)) {
+		if given[kind] == nil { // As zero it would shut everybody out.
+			return fmt.Errorf("the limit %s is null. Give it a number, or -1 for none", kind)
+		}
+		(*v)[kind] = *given[kind]
+	}
+	return nil
 }
 
 func (v limitValues) records(t meta.Tenant) (limits []meta.Limit) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/raft/member"
 )
 
 // groupedQueues are enough for placement groups of up to eight, on up to eight nodes.
@@ -203,4 +204,24 @@ func TestMembersWithNowhereToGoAreBlocked(t *testing.T) {
 	if troubled := r.queues(meta.QueueQuery{Troubled: true, Limit: 1}); troubled.Total != groupedQueues || troubled.Queues[0].State != "blocked" {
 		t.Errorf("the troubled queues are %+v", troubled)
 	}
+}
+
+// So it is after a recovery of the metadata that has lost a move.
+func TestAQueueThatIsLedFromOutsideItsGroupGetsAPlacementOfItsOwn(t *testing.T) {
+	t.Parallel()
+	r := newGroupedRig(t, 8, 8, 4)
+	record := r.describeQueue("q1").Record
+	outsider := r.hosts[slices.IndexFunc(r.hosts, func(h *host) bool { return !record.IsHeldBy(h.id()) })]
+	g := r.byNum[record.Group]
+	g.config.Members = append(slices.Clone(g.config.Members), member.Member{Replica: g.config.NextReplica, Node: outsider.id(), Voter: true})
+	g.config.Version, g.config.NextReplica = g.config.Version+1, g.config.NextReplica+1
+	r.handOut(g)
+	g.leader, g.term = outsider, g.term+1
+	outsider.feed.Changed(g.id)
+	g.waits = true
+	r.metaLeader().do(meta.Drain{Selection: named(r.byID[record.Desired[0]].name)})
+	r.until("the queue has left its group", 10*time.Second, func() bool { return !r.describeQueue("q1").Record.IsGrouped() })
+	g.waits = false
+	r.converge(time.Minute)
+	r.checkCopies()
 }

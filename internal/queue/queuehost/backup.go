@@ -9,6 +9,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/sched"
+	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/raft/cold"
 )
 
@@ -166,7 +167,7 @@ func (h *Host) releaseLetters(g ident.Group) {
 func (l *leader) lettersAreHeld() bool { return l.host.backups.heldUntil[l.id] != 0 }
 
 // unheldOps returns how many of the ops that wait may be logged, and whether an entry is worth making of those.
-// A hold keeps back the first that has an ack, and so all behind it.
+// A hold keeps back the first that has an ack, and so all behind it but for other nodes' publishes.
 func (l *leader) unheldOps() (count int, makesEntry bool) {
 	if !l.lettersAreHeld() {
 		return len(l.log.ops), true
@@ -174,8 +175,32 @@ func (l *leader) unheldOps() (count int, makesEntry bool) {
 	for count < len(l.log.ops) && !l.log.ops[count].Acknowledges() {
 		count++
 	}
+	count += l.advancePublishes(l.log.ops[count:])
 	awaitsEntry := func(c *leadCheck) bool { return c.writer == l && c.entries > l.log.inFlight }
 	return count, count > 0 || len(l.log.ops) == 0 || slices.ContainsFunc(l.host.backups.checks[l.id], awaitsEntry)
+}
+
+// advancePublishes moves to the front of some held ops the publishes of gateways that have nothing ahead of them, and counts those.
+// Under a length limit they wait too, since the acks would have made room for them.
+func (l *leader) advancePublishes(held []queue.Op) (count int) {
+	if s, _, _ := l.state().Settings(); s.MaxLength.Set || s.MaxBytes.Set {
+		return 0
+	}
+	var waiting []ident.Node
+	for i, op := range held {
+		switch {
+		case op.Kind != queue.Batch:
+			return count
+		case slices.Contains(waiting, op.Gateway):
+		case op.OnlyPublishes():
+			copy(held[count+1:i+1], held[count:i])
+			held[count] = op
+			count++
+		default:
+			waiting = append(waiting, op.Gateway)
+		}
+	}
+	return count
 }
 
 // noteEnd follows a Seal. The queue may be gone when the backup that holds it asks again.

@@ -135,3 +135,20 @@ func TestAFrozenStateIsGivenOnlyByALeaderThatStillLeads(t *testing.T) {
 	w.RunFor(frozenLasts)
 	want(t, len(first.machine.host.backups.frozen), "0")
 }
+
+func TestAnotherNodesPublishesPassHeldAcksUnlessTheyNeedTheirRoom(t *testing.T) {
+	for ready, settings := range []queue.Settings{{MaxLength: queue.LimitOf(5)}, {}} {
+		w, p := newWorld(t, 1, settings), new(publisher)
+		c := w.nodes[3].consume(session.ConsumeOptions{Prefetch: 1}, true)
+		w.snapshotFrom(w.leader, 5*time.Second)
+		p.send(w.nodes[4], 1, 0)
+		w.await("a delivery", time.Second, c.has(1))
+		w.RunFor(time.Second)
+		p.send(w.nodes[4], 1, 0)
+		w.RunFor(time.Second)
+		if s := w.stats(); s.Ready+s.Unacked != 1+ready {
+			t.Errorf("under %+v the queue has %d ready messages, and %d whose acks are held", settings.MaxLength, s.Ready, s.Unacked)
+		}
+		w.await("both acks", 5*time.Second, func() bool { return c.has(2)() && w.stats().Unacked == 0 })
+	}
+}

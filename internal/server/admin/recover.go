@@ -67,7 +67,7 @@ const (
 	// recoverPatience covers asking one queue's copies, and then the survivor's work.
 	recoverPatience = 15 * time.Second
 	// recoveriesAtOnce bounds the memory of the queues under way, and how long one waits for the others.
-	recoveriesAtOnce = 2048
+	recoveriesAtOnce = 1024
 )
 
 func (s *server) recover(r *http.Request) (any, error) {
@@ -97,7 +97,7 @@ func (s *server) recover(r *http.Request) (any, error) {
 		if _, err := s.do(r, recoveryNote(doc.Queues, chosen, requester(r))); err != nil {
 			return nil, err
 		}
-		s.recoverEach(r.Context(), queues, doc.Queues, chosen, Consent{requester(r), req.RecreateEmpty})
+		s.recoverChosen(r.Context(), queues, doc.Queues, chosen, Consent{requester(r), req.RecreateEmpty})
 		s.awaitReports(r.Context(), doc.Queues)
 	}
 	s.dateConfirms(r.Context(), doc.Queues)
@@ -182,6 +182,15 @@ func withoutMereWaits(queues []meta.QueueStatus, results []Recovery) ([]meta.Que
 		}
 	}
 	return queues[:kept], results[:kept]
+}
+
+// recoverChosen tries again for as long as that gets anywhere, since many recoveries at once can make each other late.
+func (s *server) recoverChosen(ctx context.Context, queues []meta.QueueStatus, results []Recovery, chosen []int, consent Consent) {
+	for before := 0; len(chosen) > 0 && len(chosen) != before; {
+		before = len(chosen)
+		s.recoverEach(ctx, queues, results, chosen, consent)
+		chosen = slices.DeleteFunc(chosen, func(i int) bool { return results[i].Recovered || results[i].HasMajority })
+	}
 }
 
 // recoverEach fills in the results of the chosen queues, or of all. Many go

@@ -52,16 +52,16 @@ type tracked struct {
 	// shownBytes is its part of Progress.Bytes.
 	shownBytes int64
 
-	// hasLeaked says that it may have passed a message on since its mark, or had one acknowledged, and isBusy that it did so in any pass.
+	// hasLeaked says that it may have passed a message on since its mark, or had one acknowledged, and isBusy that it did so, or took one, in any pass.
 	mark              mark
 	hasLeaked, isBusy bool
-	// state and the next four are from its latest capture.
-	state              []byte
-	plans              plans
-	parcels            []queue.Parcel
-	hasLetters         bool
-	departed           uint64
-	isCaptured, failed bool
+	// state and the next five are from its latest capture.
+	state               []byte
+	plans               plans
+	parcels             []queue.Parcel
+	hasLetters          bool
+	departed, published uint64
+	isCaptured, failed  bool
 	// isStill says that a restore held it at its latest capture.
 	isStill bool
 	// isClosed is from that capture too. So is isUnused, which says that only the definitions had its settings.
@@ -256,8 +256,8 @@ func (t *taking) finish(a *attempt) {
 	q.isClosed, q.isUnused = a.state.State() == queue.Closed, !isConfigured
 	parcels := a.state.Inbox().LatestParcels()
 	q.state, q.plans, q.hasLetters = a.given.State, plansOf(a.state), a.state.Stats().Dead > 0
-	q.isBusy = q.isBusy || q.isCaptured && (a.state.Departed() != q.departed || !slices.Equal(parcels, q.parcels))
-	q.isCaptured, q.departed, q.parcels = true, a.state.Departed(), parcels
+	q.isBusy = q.isBusy || q.isCaptured && (a.state.Departed() != q.departed || a.state.Stats().Published != q.published || !slices.Equal(parcels, q.parcels))
+	q.isCaptured, q.departed, q.published, q.parcels = true, a.state.Departed(), a.state.Stats().Published, parcels
 	q.hasLeaked = q.differsFrom(q.mark)
 	if messages := countOf(a.state); messages > 0 {
 		q.saved = &savedQueue{

@@ -38,11 +38,11 @@ func (t *taking) pass(ctx context.Context, p *passes) (overran bool, _ error) {
 	if p.hold > 0 {
 		return t.heldPass(ctx, p)
 	}
-	queues, err := t.markAll(ctx, func(queues []*tracked) error { return t.markEach(ctx, queues, 0) })
+	busy, quiet, err := t.markAll(ctx, func(queues []*tracked) error { return t.markEach(ctx, queues, 0) })
 	if err != nil {
 		return false, err
 	}
-	return false, t.captureEach(ctx, queues, 0)
+	return false, t.captureEach(ctx, slices.Concat(busy, quiet), 0)
 }
 
 // heldPass has the leaders freeze each queue twice, for its mark and for its capture, and fetches those after the release.
@@ -51,46 +51,67 @@ func (t *taking) heldPass(ctx context.Context, p *passes) (overran bool, _ error
 	marks := checksum(fmt.Append(nil, t.summary.ID, p.held))
 	captures, began, retries := marks+1, t.Cluster.Now(), t.retries.Load()
 	isFrozen := map[ident.Group]bool{}
-	var holders []*remote // Captures may follow other leaders.
-	queues, err := t.markAll(ctx, func(queues []*tracked) error {
+	holderOf := map[ident.Group]*remote{} // Captures may follow other leaders.
+	var reading time.Duration
+	busy, quiet, err := t.markAll(ctx, func(queues []*tracked) error {
 		err := t.freeze(ctx, queues, queuehost.BackupQuestion{Frozen: marks, Marks: true, Hold: p.hold}, isFrozen)
 		if err == nil {
 			err = t.markEach(ctx, where(queues, func(q *tracked) bool { return !isFrozen[q.Group] }), p.hold)
 		}
 		for _, q := range queues {
-			holders = append(holders, &remote{Queue: q.Queue})
+			holderOf[q.Group] = &remote{Queue: q.Queue}
 		}
 		return err
 	})
-	if err == nil {
-		err = t.freeze(ctx, queues, queuehost.BackupQuestion{Frozen: captures}, map[ident.Group]bool{})
-	}
-	slices.Reverse(holders)
-	overran = t.Cluster.Now().Sub(began) > p.hold && t.retries.Load() == retries
-	ends, isHasty := map[ident.Group]queuehost.QueueEnd{}, p.held < hastyPasses
-	if err == nil && isHasty {
-		err = t.release(ctx, holders, ends)
-	}
-	if err == nil {
-		err = t.captureEach(ctx, queues, captures)
-	}
-	if err == nil && !isHasty {
-		err = t.release(ctx, holders, ends)
-	}
 	if err != nil {
 		return false, err
 	}
+	// Every queue has its mark by now. So the busy ones may go on as soon as they are captured, however many quiet ones follow.
+	ends, isHasty := map[ident.Group]queuehost.QueueEnd{}, p.held < hastyPasses
+	queues, parts := slices.Concat(busy, quiet), [][]*tracked{busy, quiet}
+	if p.hasDoubled {
+		parts = [][]*tracked{queues}
+	}
+	for _, part := range parts {
+		if err := t.freeze(ctx, part, queuehost.BackupQuestion{Frozen: captures}, map[ident.Group]bool{}); err != nil {
+			return false, err
+		}
+		overran = overran || t.Cluster.Now().Sub(began)-reading > p.hold && t.retries.Load() == retries
+		if readingSince := t.Cluster.Now(); !isHasty {
+			err = t.captureEach(ctx, part, captures)
+			reading += t.Cluster.Now().Sub(readingSince)
+		}
+		if err := cmp.Or(err, t.release(ctx, holdersOf(part, holderOf), ends)); err != nil {
+			return false, err
+		}
+	}
+	if isHasty {
+		if err := t.captureEach(ctx, queues, captures); err != nil {
+			return false, err
+		}
+	}
+	holders := holdersOf(queues, holderOf)
 	err = t.fetchMarks(ctx, where(holders, func(h *remote) bool { return isFrozen[h.Group] && t.byGroup[h.Group].hasLeaked }), marks)
 	t.acquit(queues, ends)
 	return overran, err
 }
 
-// markAll marks the quiet queues, and then the busy ones. It returns them all, the busy ones first.
+// holdersOf leaves out a queue that was declared too late to be marked.
+func holdersOf(queues []*tracked, holderOf map[ident.Group]*remote) (holders []*remote) {
+	for _, q := range queues {
+		if h := holderOf[q.Group]; h != nil {
+			holders = append(holders, h)
+		}
+	}
+	return holders
+}
+
+// markAll marks the quiet queues, and then the busy ones.
 // Queues that are declared meanwhile are marked too, except for the last few. Those have leaked if anything has ever left them.
-func (t *taking) markAll(ctx context.Context, mark func([]*tracked) error) ([]*tracked, error) {
+func (t *taking) markAll(ctx context.Context, mark func([]*tracked) error) (busy, quiet []*tracked, _ error) {
 	const listingsMax = 2
-	quiet := where(t.queues, func(q *tracked) bool { return q.answers() && !q.isBusy })
-	busy := where(t.queues, func(q *tracked) bool { return q.answers() && q.isBusy })
+	quiet = where(t.queues, func(q *tracked) bool { return q.answers() && !q.isBusy })
+	busy = where(t.queues, func(q *tracked) bool { return q.answers() && q.isBusy })
 	err := cmp.Or(mark(quiet), mark(busy))
 	for listings := 1; err == nil; listings++ {
 		var added []*tracked
@@ -100,7 +121,7 @@ func (t *taking) markAll(ctx context.Context, mark func([]*tracked) error) ([]*t
 		}
 		err = mark(added)
 	}
-	return append(busy, quiet...), err
+	return busy, quiet, err
 }
 
 // markEach asks for a snapshot of each queue. One that is deleted before that has done no harm.

@@ -30,6 +30,8 @@ const (
 type passes struct {
 	free, held int
 	hold, took time.Duration
+	// hasDoubled says that a busy queue has passed something on to a quiet one after its early release. It is then held until all are frozen.
+	hasDoubled bool
 }
 
 // after follows a pass that has taken so long. overran says that it was too slow for its hold.
@@ -93,6 +95,7 @@ func (t *taking) review(ctx context.Context, p *passes) (unsettled map[string]st
 	}
 	for _, q := range where(t.queues, func(q *tracked) bool { return q.answers() && p.held < exactPasses && t.isAhead(q) }) {
 		q.isBusy, unsettled[q.Name.VHost] = true, "some messages are there twice"
+		p.hasDoubled = p.held > 0
 	}
 	if len(unsettled) > 0 && p.held < passesMax {
 		return unsettled, nil

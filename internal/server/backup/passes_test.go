@@ -255,3 +255,25 @@ func TestALetterThatReachesItsTargetBetweenTheirCapturesCostsAnotherPass(t *test
 	r.must(err)
 	r.expect(&report.Summary, want)
 }
+
+func TestABusyQueueIsReleasedBeforeTheQuietOnesAreCaptured(t *testing.T) {
+	r := newRig(t)
+	r.amidLetters(r.declare("target", queue.Settings{}), func() {})
+	r.declare("idle", queue.Settings{})
+	const busy, idle = 2, 3
+	flow, isHeld, holds := r.beforeAsk, false, 0
+	r.beforeAsk = func(q Question) {
+		flow(q)
+		switch {
+		case q.Hold > 0 && slices.Contains(q.Freeze, busy):
+			isHeld, holds = true, holds+1
+		case slices.Contains(q.Release, busy):
+			isHeld = false
+		case isHeld && slices.Contains(slices.Concat(q.Freeze, q.Snapshots), idle):
+			t.Errorf("the busy queue waits for %+v", q)
+		}
+	}
+	if s := r.take(); s.State != Complete || holds == 0 {
+		t.Errorf("it is %s after %d holds", s.State, holds)
+	}
+}

@@ -33,7 +33,8 @@ func lock(dir string, flags, how int) (io.Closer, error) {
 	if err := held.take(dir, ".", os.O_RDONLY, unix.LOCK_EX); err != nil {
 		return nil, errors.Join(err, held.Close())
 	}
-	if err := held.take(dir, lockName, flags, how); err != nil && (flags&os.O_CREATE != 0 || !errors.Is(err, os.ErrNotExist)) {
+	// A reader does without a lock file that is missing or damaged, since it has the directory's own lock.
+	if err := held.take(dir, lockName, flags, how); err != nil && (flags&os.O_CREATE != 0 || errors.Is(err, ErrInUse)) {
 		return nil, errors.Join(err, held.Close())
 	}
 	return held, nil

@@ -57,9 +57,17 @@ func cborHandler[Request, Answer any](s *server, bytesMax int64, serve func(*htt
 		if err := checkCommand(r, s.metadata.Cluster().Upgrade.Active); err != nil {
 			return nil, err
 		}
-		body := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), 4*web.BodyBytesMax)+bytes.MinRead))
-		request := new(Request)
-		_, err := body.ReadFrom(http.MaxBytesReader(nil, r.Body, bytesMax))
+		bodyBytes := bytesMax
+		if r.ContentLength >= 0 {
+			bodyBytes = min(r.ContentLength, bytesMax)
+		}
+		release, err := s.uploads.reserve(r.Context(), bodyBytes)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+		body, request := bytes.NewBuffer(make([]byte, 0, bodyBytes+bytes.MinRead)), new(Request)
+		_, err = body.ReadFrom(http.MaxBytesReader(nil, r.Body, bytesMax))
 		if err != nil {
 			return nil, web.Errorf(http.StatusBadRequest, "the body is not what `drover backup` and `drover restore` send: %v", err)
 		}

@@ -2,9 +2,12 @@ package admin_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/server/admin"
@@ -32,4 +35,38 @@ func TestAnOlderCommandCanNeitherBackUpNorRestore(t *testing.T) {
 	if code, body := post(admin.BackupQueuesPath, fmt.Sprint(uint64(version.Supported.Newest))); code != http.StatusOK {
 		t.Errorf("its own command gets %d: %s", code, body)
 	}
+}
+
+// A slowBody says when it is first read, and then waits.
+type slowBody struct {
+	isRead chan<- struct{}
+	end    <-chan struct{}
+}
+
+func (b slowBody) Read([]byte) (int, error) {
+	b.isRead <- struct{}{}
+	<-b.end
+	return 0, io.EOF
+}
+
+func TestARestoresLargeRequestsAreReadOneAfterAnother(t *testing.T) {
+	c := admintest.New(t, 3, 1, 0)
+	c.SetMemory(256 << 20)
+	isRead, end := make(chan struct{}, 2), make(chan struct{})
+	var requests sync.WaitGroup
+	for range cap(isRead) {
+		r := admintest.Request(admintest.Administrator, http.MethodPost, admin.RestorePath, "")
+		r.Header.Set("Content-Type", backup.ContentType)
+		r.Header.Set(admin.KnownVersionHeader, fmt.Sprint(uint64(version.Supported.Newest)))
+		r.Body, r.ContentLength = io.NopCloser(slowBody{isRead, end}), 8<<20
+		requests.Go(func() { admintest.Serve(c.Handler, r) })
+	}
+	<-isRead
+	select {
+	case <-isRead:
+		t.Error("both are read at once")
+	case <-time.After(time.Second):
+	}
+	close(end)
+	requests.Wait()
 }

@@ -17,14 +17,13 @@ func (r *restoring) checkRoutes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	former, err := r.defined.effects()
-	if err != nil {
-		return err
-	}
 	now, lacksBacklog := existing.routes(), r.lackingBacklogs()
-	saved := r.withoutGoneSubscribers(former, now).routes()
+	saved := r.withoutGoneSubscribers(now).routes()
 	isMissing := func(h hop) bool { return now.count[h] < saved.count[h] }
-	check := saved.check(func(h hop) bool { return isMissing(h) || lacksBacklog[h] })
+	lacksKeys := func(h hop) bool {
+		return r.report.Definitions.lacksPolicy[h.VHost] && losesKeys(r.former.settings[h], r.present.settings[h])
+	}
+	check := saved.check(func(h hop) bool { return isMissing(h) || lacksBacklog[h] || lacksKeys(h) })
 	for _, t := range where(r.targets, func(t *target) bool { return !t.failed }) {
 		fault := check.faultFrom(t.outlet)
 		if fault == nil && t.hasResults {
@@ -36,6 +35,8 @@ func (r *restoring) checkRoutes(ctx context.Context) error {
 		case fault == nil:
 		case isMissing(*fault):
 			r.awaitRoute(t, fmt.Sprintf("%v, which is missing. Restore the whole vhost, or make that and repeat", fault))
+		case lacksKeys(*fault):
+			r.awaitRoute(t, fmt.Sprintf("%v, whose keys need %s", fault, leftOut))
 		default:
 			r.awaitRoute(t, fmt.Sprintf("%v, which lacks some of its own. Finish the restore of that", fault))
 		}
@@ -49,27 +50,29 @@ func (r *restoring) surveySettings(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	present, err := existing.effects()
-	if err != nil {
+	if r.present, err = existing.effects(); err != nil {
+		return err
+	}
+	if r.former, err = r.defined.effects(); err != nil {
 		return err
 	}
 	for _, t := range where(r.targets, func(t *target) bool { return t.name.Name != meta.QuarantineQueue }) {
 		h := hop{Name: t.name, isQueue: true}
-		t.outlet, t.defined = cmp.Or(t.outlet, present.outletOf(h)), present.settings[h]
+		t.outlet, t.defined = cmp.Or(t.outlet, r.present.outletOf(h)), r.present.settings[h]
 	}
 	return nil
 }
 
 // withoutGoneSubscribers returns the backup's definitions without the bindings of the queues that were empty, and have ended with their clients.
 // In another cluster, a queue that is missing may only be waiting for its restore.
-func (r *restoring) withoutGoneSubscribers(former *effects, now *routes) *definitions {
+func (r *restoring) withoutGoneSubscribers(now *routes) *definitions {
 	hadMessages := map[meta.Name]bool{}
 	for _, q := range r.allSaved {
 		hadMessages[q.Name] = true
 	}
 	return r.defined.filter(func(_ string, it item) bool {
 		h := hop{Name: meta.Name{VHost: it.VHost, Name: it.Destination}, isQueue: it.DestinationType == "queue"}
-		s := former.settings[h]
+		s := r.former.settings[h]
 		hasGone := r.isSameCluster && (s.AutoDelete || s.Expires > 0) && now.count[h] == 0
 		return !hasGone || hadMessages[h.Name]
 	})

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
@@ -70,16 +71,19 @@ func (d *definitions) differsBetween(a, b *definitions) (bool, error) {
 		slices.ContainsFunc(d.lists["bindings"], func(b item) bool { return differs(hop{Name: meta.Name{VHost: b.VHost, Name: b.Source}}) }), nil
 }
 
-// lacksKeys gives up on a queue whose order by key came from a policy that was left out. A message gets its key only as it is stored.
+// lacksKeys gives up on a queue whose order by key came from a policy that was left out, or forgotten. A message gets its key only as it is stored.
 func (r *restoring) lacksKeys(t *target, saved *queue.Queue) bool {
 	settings, _, _ := saved.Settings()
-	if !r.report.Definitions.lacksPolicy[t.name.VHost] || !losesKeys(settings, t.defined) {
-		return false
-	}
-	if r.AcceptLoss {
-		r.gaps.add(t.gap("its messages have lost their keys, which came from a policy that was left out"))
-	} else {
+	former, isDefined := r.former.settings[hopTo(t.saved.Name.VHost, t.saved.Name.Name)]
+	isForgotten := isDefined && losesKeys(settings, former) && r.Into == "" && !strings.HasPrefix(t.name.Name, standInPrefix)
+	switch isLeftOut := r.report.Definitions.lacksPolicy[t.name.VHost]; {
+	case !losesKeys(settings, t.defined), !isLeftOut && !isForgotten:
+	case r.AcceptLoss:
+		r.gaps.add(t.gap("its messages have lost their keys, which came from a policy that the cluster lacks"))
+	case isLeftOut:
 		r.fail(t, "its messages are not restored yet. Their keys need "+leftOut+otherwise)
+	default:
+		r.fail(t, "its messages are not restored yet. Their keys came from a policy that the backup lacks, as after a recovery of the metadata. Set that, and repeat"+otherwise)
 	}
 	return t.failed
 }

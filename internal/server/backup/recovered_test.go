@@ -47,3 +47,31 @@ func TestARestoreKnowsThatItsBackupMayLackForgottenRoutes(t *testing.T) {
 	later := r.declare("later", queue.Settings{})
 	r.want([]bool{first.standIn <= r.metadata.RestoredUpTo, later.standIn <= r.metadata.RestoredUpTo}, "[true false]")
 }
+
+func TestMessagesWaitInTheBackupForAForgottenPolicyThatGaveThemTheirKeys(t *testing.T) {
+	r := newRig(t)
+	r.routing = `"policies":[{"vhost":"/","name":"keys","pattern":"","definition":{"group-header":"parcel"}}],`
+	policy := r.routing
+	r.declareUnderPolicies("q").fill("m", 1)
+	r.routing = ""
+	s := r.take()
+	r.queues = nil
+	q := r.declare("q", queue.Settings{})
+	r.want([]any{len(r.restore(s, RestoreOptions{}).Gaps), q.labels()}, "[1 []]")
+	r.routing = policy
+	r.want([]any{len(r.restore(s, RestoreOptions{}).Gaps), q.labels()}, "[0 [m0]]")
+}
+
+func TestLettersWaitInTheBackupForThePolicyThatGivesTheirTargetItsKeys(t *testing.T) {
+	r := newRig(t)
+	r.routing = routeToJobs + `"policies":[{"vhost":"/","name":"keys","pattern":"^jobs$","definition":{"group-header":"parcel"}}],`
+	settings := queue.Settings{DeadLetter: true, DeadLetterExchange: "x", MaxLength: queue.LimitOf(0)}
+	r.declare("first", settings).fill("letter", 1)
+	r.declareUnderPolicies("jobs")
+	s := r.take()
+	r.queues, r.routing = nil, routeToJobs
+	first := r.declare("first", settings)
+	r.declare("jobs", queue.Settings{})
+	report := r.restore(s, RestoreOptions{})
+	r.want([]any{len(report.Gaps), report.Holds, first.labels()}, "[1 true []]")
+}

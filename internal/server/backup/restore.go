@@ -78,6 +78,8 @@ type restoring struct {
 	defined                     *definitions
 	allSaved                    []*savedQueue
 	awaitsRoutes, mayLackRoutes bool
+	// former is what those definitions make of the queues, and present what the cluster's do after the import.
+	former, present *effects
 	// retained are those of the selection.
 	retained retainedMessages
 	// active is the version of the cluster that it restores into.

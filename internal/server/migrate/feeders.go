@@ -34,7 +34,25 @@ func routesTo(source definitions, all []listed, isChosen func(listed) bool) rout
 			break
 		}
 	}
+	r.depth = max(r.depth, r.longestChain(source, all, isChosen))
 	return r
+}
+
+// depthMax bounds the routes among feeders that lead in a circle, on which a message can stay for ever.
+const depthMax = 4
+
+// longestChain counts the feeders on the longest way to a chosen queue, where the first pass has found each one's shortest.
+func (r routes) longestChain(source definitions, all []listed, isChosen func(listed) bool) (length int) {
+	feeders := where(all, func(l listed) bool { return r.fed[l.resource()] && !isChosen(l) })
+	for further := feeders; len(further) > 0 && length < depthMax; length++ {
+		next := routes{fed: map[resource]bool{}, vhosts: map[string]bool{}, diverting: map[string]bool{}}
+		for _, l := range further {
+			next.fed[l.resource()], next.vhosts[l.VHost] = true, true
+		}
+		next.addExchanges(source)
+		further = where(feeders, next.leadsOn)
+	}
+	return length
 }
 
 // listDelayedExchanges names those of RabbitMQ's plugin. It keeps their messages in no queue, so nothing shows when the last has fallen due.

@@ -79,3 +79,17 @@ func TestAMessageThatHasJustLeftAFeederIsFoundInTheNextQueue(t *testing.T) {
 		}
 	})
 }
+
+// Each retry queue leads to the moved one at once, and the first can also take the way through the second.
+func TestTheFiguresAreReadOnceForEachStepOfTheLongestRoute(t *testing.T) {
+	j := &Job{Config: Config{Skip: regexp.MustCompile("retry")}}
+	j.source = parse[definitions](t, `{"bindings": [
+		{"source": "jobs", "destination_type": "queue", "destination": "work"},
+		{"source": "both", "destination_type": "queue", "destination": "work"},
+		{"source": "both", "destination_type": "queue", "destination": "retry-2"}]}`)
+	j.listed = parse[[]listed](t, `[{"name": "work"},
+		{"name": "retry-1", "arguments": {"x-dead-letter-exchange": "both"}}, {"name": "retry-2", "arguments": {"x-dead-letter-exchange": "jobs"}}]`)
+	if err := j.listQueues(t.Context()); err != nil || j.routes.depth != 2 {
+		t.Errorf("it counts %d steps: %v", j.routes.depth, err)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -142,13 +143,30 @@ func (s *sender) watchTarget(ctx context.Context) {
 	if j.toProduct.isDrover || s.isTightened || began.Before(s.lookAt) {
 		return
 	}
-	if l, isKnown := reread(ctx, j.To, j.toProduct, s.queue); isKnown {
-		var now drops
-		now.note(l)
-		isCounted := s.queue.room != nil && s.queue.room.messagesMax <= least(l.values("max-length"))
-		s.isTightened = now.evictsByBytes || now.evicts && !(j.AllowEviction && isCounted) || now.expires && !j.AllowNewTTL
-	}
+	s.isTightened = j.isTightened(ctx, s.queue)
 	s.lookAt = time.Now().Add(max(lookEvery, compareRest*time.Since(began)))
+}
+
+func (j *Job) isTightened(ctx context.Context, q *queue) bool {
+	l, isKnown := reread(ctx, j.To, j.toProduct, q)
+	if !isKnown {
+		return false
+	}
+	var now drops
+	now.note(l)
+	isCounted := q.room != nil && q.room.messagesMax <= least(l.values("max-length"))
+	return now.evictsByBytes || now.evicts && !(j.AllowEviction && isCounted) || now.expires && !j.AllowNewTTL
+}
+
+// lookLast precedes the end of a run. A setting that came after a queue's last batch drops as much as one that came before.
+func (j *Job) lookLast(ctx context.Context) error {
+	filled := slices.DeleteFunc(j.chosen(), func(q *queue) bool { return q.Moved == 0 || j.toProduct.isDrover })
+	return j.each(ctx, filled, func(ctx context.Context, _ *worker, q *queue) error {
+		if j.isTightened(ctx, q) {
+			return errTightened
+		}
+		return nil
+	})
 }
 
 // reread returns a queue's settings, unless the API's node is down or does not know the policy.

@@ -53,3 +53,15 @@ func TestALimitOnBytesAtRabbitMQMustRefuse(t *testing.T) {
 		t.Errorf("with consent it says: %v", err)
 	}
 }
+
+func TestALimitThatComesAfterTheLastBatchFailsItsQueue(t *testing.T) {
+	j := &Job{workers: make([]*worker, 1), queues: []*queue{
+		{Account: Account{VHost: "/", Name: "limited", Moved: 9}}, {Account: Account{VHost: "/", Name: "plain", Moved: 9}},
+	}}
+	j.To = answering(map[string]string{
+		"/api/queues/%2F/limited": `{"effective_policy_definition": {"max-length": 5}}`, "/api/queues/%2F/plain": `{"effective_policy_definition": {}}`,
+	})
+	if err := j.lookLast(t.Context()); err != nil || j.queues[0].Error != errTightened.Error() || j.queues[1].Error != "" {
+		t.Errorf("the errors are %q, %q and %v", j.queues[0].Error, j.queues[1].Error, err)
+	}
+}

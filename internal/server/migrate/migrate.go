@@ -303,7 +303,7 @@ func (j *Job) Run(ctx context.Context) error {
 	if err := errors.Join(j.proveCounts(cleanup), j.countTarget(cleanup)); err != nil {
 		return err
 	}
-	return errors.Join(j.countHeld(cleanup), j.compareDefinitions(cleanup), j.moveRetained(cleanup))
+	return errors.Join(j.countHeld(cleanup), j.compareDefinitions(cleanup), j.moveRetained(cleanup), j.lookLast(cleanup))
 }
 
 // Close ends the job's connections.

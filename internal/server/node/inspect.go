@@ -29,7 +29,7 @@ func lockStopped(dir string) (io.Closer, error) {
 }
 
 // Salvage reads the messages in a stopped node's data directory, or in a set-aside one.
-// It tells skip of each cell in which nothing can be read, and goes on with the others.
+// It tells skip of each cell, or folder of cold files, in which nothing can be read, and goes on with the others.
 func Salvage(dir string, filter salvage.Filter, emit func(*salvage.Message) error, skip func(error)) ([]salvage.Tally, error) {
 	lock, err := lockStopped(dir)
 	if err != nil {
@@ -43,7 +43,7 @@ func Salvage(dir string, filter salvage.Filter, emit func(*salvage.Message) erro
 	var all []salvage.Tally
 	for _, cell := range dirs {
 		tallies, err := salvage.Read(disk.OS(cell), 0, filter, emit)
-		if errors.Is(err, wal.ErrCorrupt) && len(dirs) > 1 {
+		if errors.Is(err, wal.ErrCorrupt) && len(dirs) > 1 || errors.Is(err, salvage.ErrNoColdFiles) {
 			skip(fmt.Errorf("%s: %w", cell, err))
 		} else if err != nil {
 			return nil, err

@@ -44,13 +44,13 @@ type Tally struct {
 	LastEntry uint64 `json:"last_entry"`
 }
 
+// ErrNoColdFiles comes with the tallies of a directory whose log could be read without them.
+var ErrNoColdFiles = errors.New("the folder of cold files")
+
 // Read passes emit every message that can be read in a data directory or a set-aside one. It
 // changes nothing, and stops if emit fails or the files are of a newer release. fileBlocks is as in cold.Options.
 func Read(d disk.FS, fileBlocks int, filter Filter, emit func(*Message) error) (tallies []Tally, err error) {
-	archive, err := cold.OpenArchive(d, fileBlocks)
-	if err != nil {
-		return nil, err
-	}
+	archive, unlisted := cold.OpenArchive(d, fileBlocks)
 	var copies []wal.Remains
 	log, err := wal.OpenReadOnly(d)
 	logGone := errors.Is(err, fs.ErrNotExist) || errors.Is(err, wal.ErrCorrupt)
@@ -61,7 +61,7 @@ func Read(d disk.FS, fileBlocks int, filter Filter, emit func(*Message) error) (
 		}
 		copies = remainsOf(log)
 	} else if !logGone || len(archive.Names()) == 0 {
-		return nil, err
+		return nil, errors.Join(err, unlisted)
 	}
 	for _, n := range archive.Names() {
 		known := slices.ContainsFunc(copies, func(r wal.Remains) bool { return r.Group == n.Group && r.Replica == n.Replica })
@@ -86,6 +86,9 @@ func Read(d disk.FS, fileBlocks int, filter Filter, emit func(*Message) error) (
 		if r.err != nil {
 			return tallies, r.err
 		}
+	}
+	if unlisted != nil {
+		return tallies, fmt.Errorf("%w: %v", ErrNoColdFiles, unlisted)
 	}
 	return tallies, nil
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/drover-mq/drover/internal/net/peer/memnet"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
+	"github.com/drover-mq/drover/internal/raft/cold"
 	"github.com/drover-mq/drover/internal/server/core"
 )
 
@@ -149,5 +151,23 @@ func TestColdFilesAreSalvagedWithoutTheLog(t *testing.T) {
 	}
 	if got, tally := salvaged(t, d); len(got) < 200 || !slices.Equal(got, want[:len(got)]) || tally.Queue != "" {
 		t.Errorf("got %d messages and %+v", len(got), tally)
+	}
+}
+
+// rottenFolder cannot list its cold files.
+type rottenFolder struct{ *memdisk.Disk }
+
+func (d rottenFolder) List(dir string) ([]string, error) {
+	if dir == cold.Directory {
+		return nil, syscall.EBADMSG
+	}
+	return d.Disk.List(dir)
+}
+
+func TestTheLogIsSalvagedBesideARottenFolderOfColdFiles(t *testing.T) {
+	d, bodies := stoppedNode(t, 25, 10, 0)
+	tallies, err := Read(rottenFolder{d}, fileBlocks, Filter{}, func(*Message) error { return nil })
+	if !errors.Is(err, ErrNoColdFiles) || len(tallies) != 1 || tallies[0].Salvaged != len(bodies) {
+		t.Errorf("it has found %+v: %v", tallies, err)
 	}
 }

@@ -4,7 +4,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
-| [drained-node-on-an-old-disk-shows-as-drained](drained-node-on-an-old-disk-shows-as-drained.md) | A drained node that returns on an old disk shows as drained before it has erased that |
 | [closing-a-crowd-delays-other-vhosts](closing-a-crowd-delays-other-vhosts.md) | Closing a channel with thousands of consumers holds up other vhosts |
 | [memory-alarm-stops-workers-that-publish](memory-alarm-stops-workers-that-publish.md) | Under the memory alarm, a worker that publishes cannot work its backlog off |
 | [some-commits-are-not-atomic](some-commits-are-not-atomic.md) | A very large commit, or one with several sources, is not atomic |
@@ -53,6 +52,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [broadcast-wakes-more-than-memory-holds](broadcast-wakes-more-than-memory-holds.md) | 120 small broadcasts to 21,000 idle queues blocked every vhost for minutes |
 | [polled-queue-expires-behind-a-suspect](polled-queue-expires-behind-a-suspect.md) | A queue expired while a worker polled it |
 | [partition-expires-a-queue-in-use](partition-expires-a-queue-in-use.md) | A partition expired a queue whose declares were being answered |
+| [drained-node-on-an-old-disk-shows-as-drained](drained-node-on-an-old-disk-shows-as-drained.md) | A drained node that returns on an old disk shows as drained before it has erased that |
+| [busy-node-is-called-sick](busy-node-is-called-sick.md) | A sound node was called sick when all were short of CPU |
+| [burst-of-declares-fails-when-cpu-is-short](burst-of-declares-fails-when-cpu-is-short.md) | A burst of declarations closed its connections when the metadata's leader was starved |
 | [drain-hides-an-outage-from-expiry](drain-hides-an-outage-from-expiry.md) | An outage in a drain did not put off `x-expires` |
 | [node-without-inodes-moves-copies-for-ever](node-without-inodes-moves-copies-for-ever.md) | A node that was short of inodes kept copies moving for ever |
 | [rotten-inode-is-never-repaired](rotten-inode-is-never-repaired.md) | A cold file that could not be opened was never repaired, and could stop its queue |

@@ -1,6 +1,6 @@
 # A drained node that returns on an old disk shows as drained before it has erased that
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -13,8 +13,13 @@ That lasted about 0.1 s with 3,000 copies, in five tries of five, and about 1 s 
 
 ## Fix
 
-None yet. The note could name the run that erased, so that a disk which lacks that run reopens the drain. That changes what an entry does.
+A leaver writes to its own log that it has erased its files, and says so whenever it joins. Under cluster version 7, a drained node that does not say so drains again.
+To name the erasing run in the record would not have done, since the old disk is usually from that same run.
 
 ## Test
 
-`core`: `TestADrainedNodeOnAnOldDiskIsNotLiveAndDrainedUntilItHasErased` is expected to fail.
+`core`: `TestADrainedNodeOnAnOldDiskIsNotLiveAndDrainedUntilItHasErased`.
+
+## Cost
+
+A node that was drained under an older version, and is restarted just as the upgrade ends, shows as draining for a moment.

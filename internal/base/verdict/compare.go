@@ -22,6 +22,8 @@ const (
 	// Sums of lateness differ more widely still.
 	sumFactor    = 24
 	latenessSpan = 3 * time.Second
+	// crowdingMax bounds Reading.Crowding, which says little of a peer that has used next to no processor time.
+	crowdingMax = 50
 	// A stop that only the peers' lateness has excused counts for stopMax at most. With hiccupMax that is under sickAt.
 	stopMax = 200 * time.Millisecond
 	// peakMemory is how long a node takes to forget a long wait. It covers peers that stall alike, but not at the same moment.
@@ -40,6 +42,8 @@ type Reading struct {
 	// These are as in Restraint, but Stopped is for one stop. Cores is zero if the node cannot tell either.
 	Stopped time.Duration
 	Cores   float64
+	// Crowding is how late its loop has been for each second of processor time that it has used, over latenessSpan. It is zero if that is not known.
+	Crowding float64
 }
 
 // sample is a wait that was seen in a tick of some length.
@@ -48,7 +52,9 @@ type sample struct {
 	part          Part
 	wait, length  time.Duration
 	latePerSecond time.Duration // only if the process was starved
-	restraint     Restraint     // in this tick; a sample that has any has no wait
+	// The process used lateCPU while it was late in this tick, and cpuPerSecond in the last second.
+	lateCPU, cpuPerSecond time.Duration
+	restraint             Restraint // in this tick; a sample that has any has no wait
 }
 
 // lost returns how much of the tick was lost, given the reading of most peers.
@@ -59,7 +65,7 @@ func (s sample) lost(peers Reading) time.Duration {
 	var excess time.Duration
 	switch s.part {
 	case Process:
-		excess = max(s.wait-peers.standstillMax(), s.latePerSecond-max(lateMin, sumFactor*peers.LatePerSecond))
+		excess = max(s.wait-peers.standstillMax()-peers.waitFor(s.lateCPU), s.latePerSecond-max(lateMin, sumFactor*peers.LatePerSecond, peers.waitFor(s.cpuPerSecond)))
 	case Reads:
 		excess = s.wait - max(readMin, peerFactor*peers.Disk)
 	default:
@@ -70,6 +76,15 @@ func (s sample) lost(peers Reading) time.Duration {
 		return min(lost, hiccupMax)
 	}
 	return lost
+}
+
+// waitFor is how long a process may wait to get so much processor time, where most peers are short of that too.
+// The one with the most work then waits far longer than the others, on an equal share of the same processors.
+func (peers Reading) waitFor(cpu time.Duration) time.Duration {
+	if peers.LatePerSecond < crowdedLate {
+		return 0
+	}
+	return time.Duration(peerFactor * peers.Crowding * float64(cpu))
 }
 
 // standstillMax is the longest standstill that the reading of most peers excuses.
@@ -133,9 +148,14 @@ func (c *comparison) add(s sample) {
 // Reading is this node's answer to a peer. The sync that it made for that peer took so long.
 func (j *Judge) Reading(now, sync time.Duration) Reading {
 	c, late := &j.comparison, j.work.lateness(now)
-	usually, _ := j.work.latePerSecond(now, latenessSpan)
+	usually, cpu := j.work.perSecond(now, latenessSpan)
+	var crowding float64
+	if cpu > 0 {
+		crowding = min(float64(usually)/float64(cpu), crowdingMax)
+	}
 	return Reading{
-		Disk: max(c.disk.value(now), sync), Loop: max(c.loop.value(now), late), LatePerSecond: usually,
+		Crowding: crowding,
+		Disk:     max(c.disk.value(now), sync), Loop: max(c.loop.value(now), late), LatePerSecond: usually,
 		// Nodes that were stopped together ask each other before they have measured that.
 		Stopped: max(c.stop.value(now), j.work.unmeasured(now)), Cores: j.work.totals.Restraint.Cores,
 	}
@@ -162,7 +182,7 @@ func (j *Judge) Answer(now time.Duration, question uint64, r Reading) {
 	}
 	c.worst = Reading{
 		max(c.worst.Disk, r.Disk), max(c.worst.Loop, r.Loop), max(c.worst.LatePerSecond, r.LatePerSecond),
-		max(c.worst.Stopped, r.Stopped), min(c.worst.Cores, r.Cores),
+		max(c.worst.Stopped, r.Stopped), min(c.worst.Cores, r.Cores), max(c.worst.Crowding, r.Crowding),
 	}
 	if c.missing--; c.missing > 0 {
 		return

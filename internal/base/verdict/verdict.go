@@ -119,10 +119,10 @@ func (j *Judge) Observe(now time.Duration, s Signs) {
 	for p := range j.spells {
 		j.spells[p].calmTicks++
 	}
-	late, isStarved := j.work.latePerSecond(now, time.Second)
+	late, cpu := j.work.perSecond(now, time.Second)
 	j.comparison.noteOwn(now, Reading{Disk: max(s.Sync, s.Read), Loop: t.late, Stopped: t.stopped})
-	process := sample{at: now, part: Process, wait: t.standstill(), length: t.late}
-	if isStarved {
+	process := sample{at: now, part: Process, wait: t.standstill(), length: t.late, lateCPU: t.lateCPU, cpuPerSecond: cpu}
+	if isStarved := starvedFactor*cpu < time.Second; isStarved {
 		process.latePerSecond = late
 	}
 	j.comparison.add(process)

@@ -168,3 +168,17 @@ func TestLinksAreNotCalledSickUntilThePeersHaveHadTheirSay(t *testing.T) {
 		t.Errorf("after the notices it is %+v", v)
 	}
 }
+
+func TestTheBusiestOfSomeProcessesThatShareACrowdedCoreIsNotSick(t *testing.T) {
+	for crowding, isSick := range map[float64]bool{12: false, 0.1: true} {
+		m := newMachine()
+		m.peers = Reading{Loop: 60 * ms, LatePerSecond: 50 * ms, Crowding: crowding}
+		for range 5 {
+			m.run(3*time.Second, 3*time.Second, Signs{CPU: 150 * ms})
+			m.run(time.Second, Period, Signs{})
+		}
+		if v := m.Verdict(m.now); v.Sick != isSick {
+			t.Errorf("beside peers that wait %v s for each second of processor time, the verdict is %+v", crowding, v)
+		}
+	}
+}

@@ -59,15 +59,15 @@ func (w *workload) note(now time.Duration, s Signs) tick {
 	return t
 }
 
-// latePerSecond is the loop's lateness in the ticks of some span, for each second. It reports whether the process was starved in them.
-func (w *workload) latePerSecond(now, span time.Duration) (late time.Duration, isStarved bool) {
-	var length, cpu time.Duration
+// perSecond returns the loop's lateness and the process's processor time in the ticks of some span, for each second.
+func (w *workload) perSecond(now, span time.Duration) (late, cpu time.Duration) {
+	var length time.Duration
 	for i := range w.ticks {
 		if t := &w.ticks[i]; t.end > max(now-span, 0) {
 			late, length, cpu = late+t.late, length+t.length, cpu+t.cpu
 		}
 	}
-	return time.Duration(float64(late) / max(length, span).Seconds()), starvedFactor*cpu < length
+	return time.Duration(float64(late) / max(length, span).Seconds()), time.Duration(float64(cpu) / max(length, Period).Seconds())
 }
 
 // unmeasured is the lateness that has yet to show in a Restraint, if it was a stop.

@@ -89,7 +89,8 @@ func (r *roster) onSubscribe(from ident.Node, msg *protocol.ToController, admit 
 		return
 	}
 	r.joining[from] = claim
-	r.joinIfRunning(meta.Join{Node: claim, Stray: msg.Stray || besideHolder}, r.loop.Now(), admit)
+	isUnerased := n != nil && n.Erased && !msg.Erased && r.state.Upgrade.Active >= version.Seventh
+	r.joinIfRunning(meta.Join{Node: claim, Stray: msg.Stray || besideHolder, Unerased: isUnerased}, r.loop.Now(), admit)
 }
 
 // deny tells a node that this history lacks one of its runs. A leader that was deposed may only be behind, so it first shows that it is not.

@@ -47,6 +47,7 @@ const (
 type calls struct {
 	pending    meta.Ordered[uint64, call]
 	sent       *fair.Account
+	declares   declares
 	lastID     uint64
 	floor      uint64 // no ID below it is pending
 	sweepTimer *loop.Timer
@@ -61,7 +62,9 @@ type calls struct {
 
 // fitWindow follows a change of the cluster's size.
 func (cs *calls) fitWindow(nodes int) {
-	cs.sent.SetLimit(int64(min(max(clusterSentMax/max(nodes, 1), sentMin), sentMax) / 2)) // One vhost may take twice the limit.
+	most := min(max(clusterSentMax/max(nodes, 1), sentMin), sentMax)
+	cs.sent.SetLimit(int64(most / 2)) // One vhost may take twice the limit.
+	cs.declares.fit(nodes, most)
 }
 
 // hasRoom reports whether a request on behalf of no vhost would be sent at once.
@@ -82,6 +85,9 @@ type call struct {
 	// overdueAt is when the first attempt should have had its answer.
 	overdueAt time.Duration
 	done      func(body []byte, err error)
+	// isDeclare says that its turn is in calls.declares. It got that at turnAt.
+	isDeclare bool
+	turnAt    time.Duration
 }
 
 // ask sends a request until it is answered or has expired, which takes at least timeout.
@@ -91,15 +97,20 @@ func ask[T any](c *Client, r protocol.Request, timeout time.Duration, done func(
 
 // askFor is ask on behalf of a vhost, or of none for "". It returns nil if it has refused the request.
 func askFor[T any](c *Client, vhost string, r protocol.Request, timeout time.Duration, wanted func() error, done func(*T, error)) *call {
-	began := c.loop.Now()
-	k := &call{request: r, deadline: began + timeout, turn: c.sent.Holder(vhost), wanted: wanted}
+	return askInTurn(c, &call{request: r, deadline: c.loop.Now() + timeout, turn: c.sent.Holder(vhost), wanted: wanted}, done)
+}
+
+// askInTurn is askFor for a call that has its holder.
+func askInTurn[T any](c *Client, k *call, done func(*T, error)) *call {
+	r, began := &k.request, c.loop.Now()
+	k.turnAt = began
 	if !k.turn.Take(1) {
 		if c.pending.Len() >= callsMax {
 			done(nil, meta.Errorf(meta.Unavailable, "too many requests are waiting for the metadata (%w)", health.MetadataRequests))
 			return nil
 		}
 		k.turn.Wait(1, func() {
-			if !c.expired(k, c.loop.Now()) { // Otherwise each call that a sweep ends would send the next, past any window.
+			if k.turnAt = c.loop.Now(); !c.expired(k, k.turnAt) { // Otherwise each call that a sweep ends would send the next, past any window.
 				c.sendCall(k)
 			}
 		})
@@ -204,6 +215,9 @@ func (c *Client) sweep() {
 		c.hopeUntil = now + leaderlessMax
 	}
 	for _, k := range c.pending.Values() {
+		if k.isDeclare && k.turn.Waiting() && c.declares.areAnswered(now) {
+			k.deadline = now + callTimeout // It is only waiting in line.
+		}
 		if c.expired(k, now) {
 			c.pending.Delete(k.request.ID)
 			k.done(nil, c.unavailable(k))
@@ -291,6 +305,9 @@ func (c *Client) onReply(from ident.Node, r *protocol.Reply) {
 		c.enlist(k)
 		return
 	}
+	if now := c.loop.Now(); k.isDeclare {
+		defer c.declares.answered(now, now-k.turnAt) // Last, since it may send others.
+	}
 	if r.Err != nil {
 		k.done(nil, r.Err)
 	} else {
@@ -332,7 +349,12 @@ func (c *Client) doEncoded(cmd meta.Command, b []byte, wanted func() error, done
 		done(meta.Result{}, meta.Errorf(meta.Invalid, "the request is larger than %d bytes (%w)", protocol.CommandBytesMax, health.RequestBytes))
 		return
 	}
-	askFor(c, onBehalfOf(cmd), protocol.Request{Op: protocol.Do, Command: b}, callTimeout, wanted, func(r *meta.Result, err error) {
+	k, account := &call{request: protocol.Request{Op: protocol.Do, Command: b}, deadline: c.loop.Now() + callTimeout, wanted: wanted}, c.sent
+	if _, k.isDeclare = cmd.(meta.DeclareQueue); k.isDeclare {
+		account = c.declares.account(c.loop.Now())
+	}
+	k.turn = account.Holder(onBehalfOf(cmd))
+	askInTurn(c, k, func(r *meta.Result, err error) {
 		if err != nil {
 			done(meta.Result{}, err)
 			return

@@ -34,12 +34,12 @@ func (t *NodeTable) Holder(name string) (Node, bool) {
 	return t.nodes[i], true
 }
 
-// apply has a node that was drained in its absence drain again, until it too has said that it is empty.
+// apply has a node that was drained in its absence, or is on a disk from before its drain, drain again, until it too has said that it is empty.
 func (c Join) apply(s *State) (Result, *Error) {
 	_, known := s.Nodes.Get(c.Node.ID)
 	r, err := c.enter(s)
 	n, _ := s.Nodes.Get(c.Node.ID)
-	mayHaveMessages := known && n.State == Drained && !n.Erased && !n.Superseded
+	mayHaveMessages := known && n.State == Drained && (!n.Erased || c.Unerased) && !n.Superseded
 	if err == nil && mayHaveMessages && s.Upgrade.Active >= version.Sixth {
 		s.reopenDrain(n.ID, "until it has erased its copies")
 	}

@@ -1,6 +1,13 @@
 package core
 
-import "time"
+import (
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/version"
+)
+
+// erasedKey has a value from when a drain has emptied the disk until it gets another copy. An older copy of the disk lacks it.
+const erasedKey = "janitor/erased"
 
 const (
 	// A leaver cannot erase its files if it has got nowhere for stuckAfter. It takes only failedAfter if its disk has had faultsMin faults meanwhile.
@@ -36,6 +43,19 @@ func (e *erasure) check(now erasureProgress, faults uint64) {
 // isErased reports whether the node has no copy, and no byte of one in its files.
 func (c *Core) isErased() bool {
 	return c.bare() && c.expungedAt > c.Log.WrittenPosition() && c.Cold.Empty()
+}
+
+// wasErased is isErased as of any run.
+func (c *Core) wasErased() bool { return len(c.Log.Get(erasedKey)) > 0 }
+
+// noteErasure brings erasedKey up to date.
+func (c *Core) noteErasure() {
+	switch was := c.wasErased(); {
+	case was && !c.bare():
+		c.Log.Put(erasedKey, nil)
+	case !was && c.isErased() && c.ActiveVersion() >= version.Seventh:
+		c.Log.Put(erasedKey, []byte{1})
+	}
 }
 
 // checkErasure tells the metadata leader if the drain would wait for the erasure in vain. The node goes on trying.

@@ -9,6 +9,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/verdict"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/peer"
 )
@@ -141,7 +142,11 @@ func (c *Core) receiveHealth(from ident.Node, msg []byte) {
 	c.Log.Sync(func() {
 		r := judge.Reading(c.loop.Now(), c.loop.Now()-now)
 		head := wire.Uint(wire.Bool(nil, true), question)
-		c.Mesh.Send(from, peer.Health, appendReading(head, r))
+		answer := appendReading(head, r)
+		if c.ActiveVersion() >= version.Seventh {
+			answer = wire.Int(answer, int64(1000*r.Crowding))
+		}
+		c.Mesh.Send(from, peer.Health, answer)
 	})
 }
 
@@ -154,6 +159,9 @@ func readReading(in *wire.Reader) verdict.Reading {
 	r := verdict.Reading{Disk: time.Duration(in.Int()), Loop: time.Duration(in.Int()), LatePerSecond: time.Duration(in.Int())}
 	if in.Len() > 0 {
 		r.Stopped, r.Cores = time.Duration(in.Int()), float64(in.Int())/1000
+	}
+	if in.Len() > 0 {
+		r.Crowding = float64(in.Int()) / 1000
 	}
 	return r
 }

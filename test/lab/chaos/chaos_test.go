@@ -28,6 +28,7 @@ func TestShortSet(t *testing.T) {
 		{4, 2, []string{"full-disk", "stalled-disk", "clock"}},
 		{5, 2, []string{"failing-writes", "failing-reads", "rot-everywhere"}},
 		{6, 3, []string{"hung-disk", "dead-disk", "slow-syncs", "hung-reads", "hung-system-disk", "stalls", "stutter"}},
+		{7, 3, []string{"starved", "full-link", "rotten-inodes", "failing-files", "no-inodes"}},
 	} {
 		t.Run(fmt.Sprint("seed", c.seed), func(t *testing.T) {
 			t.Parallel()

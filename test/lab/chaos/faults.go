@@ -75,6 +75,17 @@ var faults = []fault{
 	})},
 	{name: "stalls", weight: 1, halfDead: true, strike: (*run).stallNowAndThen},
 	{name: "stutter", weight: 1, halfDead: true, strike: (*run).stutter},
+	{name: "starved", weight: 1, halfDead: true, strike: (*run).starve},
+	{name: "full-link", weight: 1, halfDead: true, strike: (*run).fillLink},
+	{name: "rotten-inodes", weight: 1, halfDead: true, strike: lasting("rot inodes on", func(r *run) cluster.Faults {
+		return cluster.Faults{RottenInodeOneIn: 1 << r.random.IntN(4)}
+	})},
+	{name: "failing-files", weight: 1, halfDead: true, strike: lasting("fail the writes of one kind of file on", func(r *run) cluster.Faults {
+		return cluster.Faults{FailingFiles: []string{"wal/cold", ".catalog"}[r.random.IntN(2)]}
+	})},
+	{name: "no-inodes", weight: 1, halfDead: true, strike: lasting("use up the inodes of", func(*run) cluster.Faults {
+		return cluster.Faults{NoInodes: true}
+	})},
 }
 
 // FaultNames lists the faults that Config.Faults may name.

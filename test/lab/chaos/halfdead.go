@@ -34,14 +34,31 @@ func (r *run) stallNowAndThen(ctx context.Context) error {
 
 func (r *run) stutter(ctx context.Context) error {
 	n := r.victims("stutter", 1)[0]
-	r.inRhythm(ctx, r.between(100*time.Millisecond, time.Second), r.between(20*time.Millisecond, 500*time.Millisecond), func(isOn bool) error {
-		if isOn {
-			n.Pause()
-		} else {
-			n.Resume()
+	r.inRhythm(ctx, r.between(100*time.Millisecond, time.Second), r.between(20*time.Millisecond, 500*time.Millisecond), pauser(n))
+	return nil
+}
+
+// starve lets some nodes run only in short slices, as on a crowded host.
+func (r *run) starve(ctx context.Context) error {
+	r.inRhythm(ctx, r.between(20*time.Millisecond, 80*time.Millisecond), 20*time.Millisecond, pauser(r.victims("starve", len(r.Nodes()))...))
+	return nil
+}
+
+func pauser(nodes ...*cluster.Node) func(isOn bool) error {
+	return func(isOn bool) error {
+		for _, n := range nodes {
+			if isOn {
+				n.Pause()
+			} else {
+				n.Resume()
+			}
 		}
 		return nil
-	})
+	}
+}
+
+func (r *run) fillLink(context.Context) error {
+	r.Cap(r.victims("cap the link of", 1)[0], 128<<10<<r.random.IntN(4))
 	return nil
 }
 

@@ -30,6 +30,11 @@ type Faults struct {
 	WriteErrorOneIn   int   `json:"write_error_one_in" yaml:"write_error_one_in"`
 	SyncDelayMillis   int64 `json:"sync_delay_ms" yaml:"sync_delay_ms"`
 	ClockOffsetMillis int64 `json:"clock_offset_ms" yaml:"clock_offset_ms"`
+	// One in so many cold files can be neither opened nor deleted.
+	RottenInodeOneIn int `json:"rotten_inode_one_in" yaml:"rotten_inode_one_in"`
+	// FailingFiles is in the name of each file whose writes fail.
+	FailingFiles string `json:"failing_files" yaml:"failing_files"`
+	NoInodes     bool   `json:"no_inodes" yaml:"no_inodes"`
 }
 
 // Inject replaces the node's faults.

@@ -17,6 +17,7 @@ import (
 type network struct {
 	cuts    atomic.Pointer[map[route]bool] // replaced, never changed, as every read consults it
 	delayOn func(route) time.Duration
+	capped  atomic.Pointer[bottleneck]
 
 	mu      sync.Mutex
 	changed chan struct{} // closed and replaced at each heal
@@ -45,7 +46,33 @@ func (c *Cluster) Cut(from, to []*Node) {
 	w.cuts.Store(&cuts)
 }
 
-// Heal ends every cut. The bytes that were held up arrive late, or with reset, never.
+// bottleneck is a link that all frames to one address share.
+type bottleneck struct {
+	to             string
+	bytesPerSecond int
+
+	mu     sync.Mutex
+	freeAt time.Time
+}
+
+// Cap lets a node receive only so many bytes a second from all of its peers, until the next Heal. The cluster must have Proxies.
+func (c *Cluster) Cap(n *Node, bytesPerSecond int) {
+	c.network.capped.Store(&bottleneck{to: n.ip, bytesPerSecond: bytesPerSecond})
+}
+
+// pass returns once some bytes have had their turn. It may be called on nil.
+func (b *bottleneck) pass(r route, bytes int) {
+	if b == nil || r.to != b.to {
+		return
+	}
+	b.mu.Lock()
+	wait := max(time.Until(b.freeAt), 0) + time.Duration(bytes)*time.Second/time.Duration(b.bytesPerSecond)
+	b.freeAt = time.Now().Add(wait)
+	b.mu.Unlock()
+	time.Sleep(wait)
+}
+
+// Heal ends every cut and cap. The bytes that were held up arrive late, or with reset, never.
 func (c *Cluster) Heal(reset bool) {
 	w := &c.network
 	w.mu.Lock()
@@ -56,6 +83,7 @@ func (c *Cluster) Heal(reset bool) {
 		}
 	}
 	w.cuts.Store(nil)
+	w.capped.Store(nil)
 	close(w.changed)
 	w.changed = make(chan struct{})
 }
@@ -172,6 +200,7 @@ func (w *network) copy(to, from net.Conn, r, ofFrames route) {
 		if err != nil {
 			return
 		}
+		w.capped.Load().pass(ofFrames, n)
 		if _, err := to.Write(buffer[:n]); err != nil {
 			return
 		}

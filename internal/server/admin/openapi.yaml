@@ -587,6 +587,7 @@ components:
         clients: {type: integer}
         cells: {type: integer, description: "The event loops that the node runs. Its figures are for all of them together."}
         repair_in_seconds: {type: integer, description: "For a node that is down, when its copies begin to be replaced. It is left out while something holds that back."}
+        not_erased: {type: boolean, description: "It is drained and running, and its disk has kept it from erasing its messages."}
         claimed_rack: {type: string, description: "The --rack that it was started with, if that is not its rack."}
         claimed_zone: {type: string, description: "The --zone that it was started with, if that is not its zone."}
         desired: {type: integer, description: Copies wanted here.}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -136,15 +137,15 @@ func TestMQTTIsAsInRabbitMQ(t *testing.T) {
 	port := freePort(t)
 	rabbit := startRabbitMQ4(t, 1, "rabbitmq_mqtt", fmt.Sprint("mqtt.listeners.tcp.1 = 127.0.0.1:", port))
 	n := startClusterWith(t, cluster.Config{Nodes: 3, MQTT: true}).node(0)
-	for _, scene := range mqttScenes {
-		for _, side := range []struct{ name, mqttURL, amqpURL, want string }{
-			{"Drover", n.MQTTURL(), n.AMQPURL(), scene.want},
-			{"RabbitMQ", fmt.Sprint("mqtt://guest:guest@127.0.0.1:", port), rabbit.urls[0], cmp.Or(scene.rabbit, scene.want)},
+	for _, scene := range slices.Concat(mqttScenes, mqttFieldScenes) {
+		for _, side := range []struct{ name, mqttURL, amqpURL, api, want string }{
+			{"Drover", n.MQTTURL(), n.AMQPURL(), string(apiOf(n)), scene.want},
+			{"RabbitMQ", fmt.Sprint("mqtt://guest:guest@127.0.0.1:", port), rabbit.urls[0], string(rabbit.api), cmp.Or(scene.rabbit, scene.want)},
 		} {
 			t.Run(scene.name+" on "+side.name, func(t *testing.T) {
 				u, err := url.Parse(side.mqttURL)
 				must(t, err)
-				s := &mqttStage{t: t, name: scene.name, url: u, amqpURL: side.amqpURL}
+				s := &mqttStage{t: t, name: scene.name, url: u, amqpURL: side.amqpURL, api: api(side.api)}
 				scene.play(s)
 				if got := strings.Join(s.transcript, "; "); got != side.want {
 					t.Errorf("\n got %s\nwant %s", got, side.want)
@@ -159,6 +160,7 @@ type mqttStage struct {
 	t             *testing.T
 	name, amqpURL string
 	url           *url.URL
+	api           api
 	transcript    []string
 }
 

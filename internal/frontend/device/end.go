@@ -228,7 +228,9 @@ func (c *Conn) oust(done func(fate)) {
 	var look func()
 	look = func() {
 		switch {
-		case c.isLeaving():
+		case c.hasDisconnected || c.hasEnded:
+		case c.isLeaving(): // The wire may be waiting for its client to read.
+			c.Cut(errOusted)
 		case c.hub.loop.Now()-max(oustedAt, c.progressAt) < oustQuietMax && !isServed():
 			c.hub.loop.After(oustPause, look)
 			return

@@ -200,7 +200,7 @@ type passed struct {
 func (c *conn) write() {
 	defer func() {
 		switch {
-		case c.readerEnded.Load():
+		case c.readerEnded.Load(), c.isHalfClosed:
 		case c.device != nil: // A DISCONNECT may lie unread before the reset that has failed a write, and would cancel the will.
 			time.AfterFunc(refusalLinger, c.abort)
 		default:
@@ -269,7 +269,7 @@ func (c *conn) writeBatch(b *batch[output]) (open bool) {
 		}
 		if last := &rest[n-1]; open && last.kind == outEnd {
 			open = false
-			c.sock.Close() // unlike abort, this ends TLS in good order
+			c.closeAfterWriting()
 		}
 		c.budget.add(-costOf(rest[:n]))
 		clear(rest[:n]) // They are no longer charged to anybody.
@@ -280,6 +280,18 @@ func (c *conn) writeBatch(b *batch[output]) (open bool) {
 	pool.Put(buffer)
 	outputBatches.put(b)
 	return open
+}
+
+// closeAfterWriting ends TLS in good order, unlike abort. A client of MQTT has no word by which to say that it has read all. Its next packet
+// would get a reset, which destroys the answers that it has yet to read. So it closes the socket itself, or else the connection's timer does.
+func (c *conn) closeAfterWriting() {
+	half, isTCP := c.sock.(interface{ CloseWrite() error })
+	if c.device != nil && isTCP {
+		c.isHalfClosed = half.CloseWrite() == nil
+	}
+	if !c.isHalfClosed {
+		c.sock.Close()
+	}
 }
 
 // writeSome writes the first n outputs together.

@@ -8,6 +8,7 @@ import (
 	"github.com/drover-mq/drover/internal/base/traffic"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/mqtt"
+	"github.com/drover-mq/drover/test/known"
 )
 
 // limitTopics makes a user that may use all queues and exchanges, but at one exchange only some keys.
@@ -136,5 +137,16 @@ func TestACleanSessionGoesByRabbitMQsName(t *testing.T) {
 		if list.Total != 2 || list.Queues[0].Record.Policy != "after" || list.Queues[1].Record.Policy != "before" {
 			f.Fatalf("the queues are %+v", list.Queues)
 		}
+	})
+}
+
+func TestASubscriptionEndsWithThePermissionForIt(t *testing.T) {
+	known.Bug(t, "access-outlasts-its-removal", `the client got \["secret"\], want \[\]`)
+	eachFleet(t, func(f fleet) {
+		f.limitTopics("fleet", mqtt.Exchange, ".*")
+		g := f.connect(1, "truck", as("fleet")).subscribe("plans", 1)
+		f.limitTopics("fleet", mqtt.Exchange, "^own$")
+		f.connect(0, "centre").publish("plans", "secret")
+		g.expect()
 	})
 }

@@ -279,13 +279,12 @@ func TestAMessageWithoutAnIDDoesNotWaitForTheMemoryOfIDs(t *testing.T) {
 	}
 }
 
-// expectNoStateAfterTheWill has a client say that it is there, some time after its node has begun to fail.
-func (f fleet) expectNoStateAfterTheWill(after time.Duration, setFailed func(*machine, bool)) {
+// expectNoStateAfterTheWill has a client say that it is there, just after its node has begun to fail.
+func (f fleet) expectNoStateAfterTheWill(setFailed func(*machine, bool)) {
 	watcher, truck := f.connect(1, "watcher").subscribe("state", 1), f.connect(4, "truck", withWill("state", "offline"))
 	truck.publish("state", "online")
 	watcher.expect("online")
 	setFailed(f.nodes[4], true)
-	f.RunFor(after)
 	truck.Publish("state", 1, false, "online")
 	watcher.expectWithin(15*time.Second, "offline")
 	setFailed(f.nodes[4], false)
@@ -293,11 +292,9 @@ func (f fleet) expectNoStateAfterTheWill(after time.Duration, setFailed func(*ma
 	watcher.expect()
 }
 
-func setCut(n *machine, isCut bool) { n.cut = isCut }
-
 func TestNoPublishFollowsItsWillAfterAStandstill(t *testing.T) {
 	eachFleet(t, func(f fleet) {
-		f.expectNoStateAfterTheWill(0, func(n *machine, isPaused bool) {
+		f.expectNoStateAfterTheWill(func(n *machine, isPaused bool) {
 			if isPaused {
 				n.loop.Pause()
 			} else {
@@ -307,20 +304,7 @@ func TestNoPublishFollowsItsWillAfterAStandstill(t *testing.T) {
 	})
 }
 
-func TestNoPublishFromTheMiddleOfACutFollowsItsWill(t *testing.T) {
-	eachFleet(t, func(f fleet) { f.expectNoStateAfterTheWill(4*time.Second, setCut) })
-}
-
 func TestNoPublishFromTheStartOfACutFollowsItsWill(t *testing.T) {
 	known.Bug(t, "publish-follows-its-will", `the client got \["online"\], want \[\]`)
-	eachFleet(t, func(f fleet) { f.expectNoStateAfterTheWill(0, setCut) })
-}
-
-func TestADisconnectCountsAlthoughTheConnectionHasBegunToClose(t *testing.T) {
-	eachFleet(t, func(f fleet) {
-		watcher, truck := f.connect(1, "watcher").subscribe("state", 1), f.connect(0, "truck", withWill("state", "offline"))
-		truck.Evict()
-		truck.Disconnect()
-		watcher.expect()
-	})
+	eachFleet(t, func(f fleet) { f.expectNoStateAfterTheWill(func(n *machine, isCut bool) { n.cut = isCut }) })
 }

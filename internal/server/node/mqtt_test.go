@@ -166,6 +166,7 @@ func TestMQTTOverRealSockets(t *testing.T) {
 	t.Run("refusals", func(t *testing.T) { n.checkRefusals(t) })
 	t.Run("devices that are not by the book", func(t *testing.T) { n.checkLeniency(t) })
 	t.Run("a WebSocket's own frames", func(t *testing.T) { n.checkControlFrames(t) })
+	t.Run("a client that goes on writing after the node's close", func(t *testing.T) { n.checkCloseKeepsAnswers(t) })
 	t.Run("a silent client's will", func(t *testing.T) {
 		_, got := n.subscriber(t, "tcp", "gone")
 		began := time.Now()
@@ -290,5 +291,30 @@ func (n mqttNode) checkControlFrames(t *testing.T) {
 				t.Fatalf("with %s at the end, a frame of type %d got one of type %d: %v", name, step.sent.Header.OpCode, got.Header.OpCode, err)
 			}
 		}
+	}
+}
+
+// checkCloseKeepsAnswers has the node close a connection whose client has yet to read a PUBACK, and writes on meanwhile.
+func (n mqttNode) checkCloseKeepsAnswers(t *testing.T) {
+	sock, err := net.Dial("tcp", n.MQTT.TCP)
+	must(t, err)
+	defer sock.Close()
+	must(t, sock.SetDeadline(time.Now().Add(30*time.Second)))
+	_, stored := n.subscriber(t, "tcp", "owed")
+	hello := strings.TrimSuffix(connectPacket(func(p *packets.ConnectPacket) { p.ClientIdentifier = "behind" }), afterConnAck)
+	_, err = io.WriteString(sock, hello+"\x32\x08\x00\x04owed\x00\x01")
+	must(t, err)
+	next(t, stored)
+	time.Sleep(500 * time.Millisecond)
+	_, err = io.WriteString(sock, "\x30\x03\x00\x01#") // The wildcard ends the connection.
+	must(t, err)
+	for range 5 {
+		time.Sleep(50 * time.Millisecond)
+		_, err = io.WriteString(sock, "\xc0\x00")
+		must(t, err)
+	}
+	got, err := io.ReadAll(sock)
+	if err != nil || string(got) != "\x20\x02\x00\x00\x40\x02\x00\x01" {
+		t.Errorf("the client has read %q: %v", got, err)
 	}
 }

@@ -67,7 +67,7 @@ func Dial(l loop.Loop, b *broker.Broker, hub *device.Hub, hello mqtt.Connect) *C
 // Send sends any packet.
 func (c *Client) Send(p *mqtt.Packet) {
 	c.loop.Post(func() {
-		if !c.IsClosed || c.isEvicted && p.Type == mqtt.Disconnect { // That one has crossed the node's close.
+		if !c.IsClosed {
 			c.HeldBytes++
 			c.conn.Receive(p, 1)
 		}

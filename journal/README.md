@@ -253,6 +253,8 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [operator-surface](operator-surface.md) | the commands, the API and the console |
 | [daily-work](daily-work.md) | peeking, moving back and metrics for each queue; what a list of queues cost; the console at 100,000 queues |
 | [mqtt](mqtt.md) | MQTT over queues and bindings; why client IDs, wills and retained messages are in the metadata; QoS 2 |
+| [mqtt-orderly-end](mqtt-orderly-end.md) | why a successor yields to the holder of its client ID, and what a client that does not wait may still do |
+| [mqtt-slow-subscribers](mqtt-slow-subscribers.md) | dropping messages with QoS 0 from a queue that also has some with QoS 1 |
 | [the-manual](the-manual.md) | the pages for users, cut to a third: what moved to the internals, and what went |
 
 ## Bugs

@@ -4,6 +4,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [publish-follows-its-will](publish-follows-its-will.md) | A device's publish can follow its will, if its node is cut off |
+| [mqtt-repeats-after-a-failure](mqtt-repeats-after-a-failure.md) | After a failure, an MQTT publish with QoS 2 comes twice, and a will can follow a DISCONNECT or come again |
+| [access-outlasts-its-removal](access-outlasts-its-removal.md) | Access outlasts its removal |
+| [drained-node-on-an-old-disk-shows-as-drained](drained-node-on-an-old-disk-shows-as-drained.md) | A drained node that returns on an old disk shows as drained before it has erased that |
 | [closing-a-crowd-delays-other-vhosts](closing-a-crowd-delays-other-vhosts.md) | Closing a channel with thousands of consumers holds up other vhosts |
 | [memory-alarm-stops-workers-that-publish](memory-alarm-stops-workers-that-publish.md) | Under the memory alarm, a worker that publishes cannot work its backlog off |
 | [some-commits-are-not-atomic](some-commits-are-not-atomic.md) | A very large commit, or one with several sources, is not atomic |
@@ -42,6 +46,19 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [disconnect-drops-what-stands-behind-a-subscribe](disconnect-drops-what-stands-behind-a-subscribe.md) | An MQTT DISCONNECT dropped the packets behind a SUBSCRIBE or UNSUBSCRIBE |
+| [next-connection-drops-the-last-ones-publishes](next-connection-drops-the-last-ones-publishes.md) | An MQTT client's next connection, or the tenth second after its DISCONNECT, dropped its publishes |
+| [mqtt-drops-were-not-counted](mqtt-drops-were-not-counted.md) | `drover drops` missed MQTT messages that a node had read |
+| [close-resets-a-devices-pubacks](close-resets-a-devices-pubacks.md) | A drain's close destroyed the PUBACKs that it owed an MQTT client |
+| [session-takes-its-vhosts-defaults](session-takes-its-vhosts-defaults.md) | MQTT sessions took their vhost's delivery limit and priorities |
+| [will-deadlocks-a-full-vhost](will-deadlocks-a-full-vhost.md) | An MQTT will kept a full vhost or disk from ever draining |
+| [will-passes-a-topic-permission](will-passes-a-topic-permission.md) | An MQTT will passed a topic permission, and was counted for the administrators |
+| [refused-connect-ousts-a-device](refused-connect-ousts-a-device.md) | A refused MQTT CONNECT closed the rightful device |
+| [names-differ-in-permissions-and-topics](names-differ-in-permissions-and-topics.md) | Over MQTT, names meant other things in permissions than in topics and queues |
+| [stalled-subscriber-fills-the-disk](stalled-subscriber-fills-the-disk.md) | One MQTT subscriber with QoS 0 that stopped reading blocked every publisher |
+| [wills-block-their-subscribers](wills-block-their-subscribers.md) | A wave of MQTT wills shut their subscribers' sessions for eleven minutes |
+| [unsubscribe-leaves-a-restored-subscription](unsubscribe-leaves-a-restored-subscription.md) | An MQTT UNSUBSCRIBE was acknowledged and did nothing, and `$share/` was granted |
+| [ordinary-devices-cannot-stay-connected](ordinary-devices-cannot-stay-connected.md) | Ordinary MQTT devices could not stay connected |
 | [revocation-does-not-name-silent-nodes](revocation-does-not-name-silent-nodes.md) | A revocation was answered as done, without a word of the silent nodes that lacked it |
 | [drain-hangs-beside-a-suspect](drain-hangs-beside-a-suspect.md) | An AMQP 1.0 drain was never answered while another link of its session held a suspect |
 | [connection-close-refuses-a-client-id](connection-close-refuses-a-client-id.md) | `drover connection close` refused a device's client ID |

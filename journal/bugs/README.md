@@ -7,6 +7,19 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [publish-follows-its-will](publish-follows-its-will.md) | A device's publish can follow its will, if its node is cut off |
 | [mqtt-repeats-after-a-failure](mqtt-repeats-after-a-failure.md) | After a failure, an MQTT publish with QoS 2 comes twice, and a will can follow a DISCONNECT or come again |
 | [access-outlasts-its-removal](access-outlasts-its-removal.md) | Access outlasts its removal |
+| [auto-delete-exchange-outlives-its-queue](auto-delete-exchange-outlives-its-queue.md) | An auto-delete exchange can outlive its last queue |
+| [limits-are-passed](limits-are-passed.md) | `reject-publish` and `max-stored-bytes` can be passed |
+| [snapshots-of-most-disks-lose-messages](snapshots-of-most-disks-lose-messages.md) | If most machines go back to one snapshot, what was confirmed since is lost |
+| [quarantine-fills-its-vhost](quarantine-fills-its-vhost.md) | Poison messages can fill the quarantine, and so block their vhost |
+| [needless-refusals](needless-refusals.md) | Slow metadata can refuse what should pass |
+| [good-jobs-reach-the-quarantine](good-jobs-reach-the-quarantine.md) | Good jobs can reach the quarantine |
+| [keys-lose-their-order-or-their-one-holder](keys-lose-their-order-or-their-one-holder.md) | A key can have two holders or lose its order, and a short cut repeats acked messages |
+| [reports-that-mislead](reports-that-mislead.md) | Some reports leave things out |
+| [deleted-administrator-can-waive](deleted-administrator-can-waive.md) | A deleted administrator can run `proceed-without` at a node that missed the deletion |
+| [first-delivery-is-read-after-its-repeat](first-delivery-is-read-after-its-repeat.md) | An unflagged delivery can be read after its flagged repeat |
+| [consumer-overtakes-behind-a-proxy](consumer-overtakes-behind-a-proxy.md) | A consumer whose close a proxy holds back gets later messages before its own |
+| [request-behind-a-proxy-takes-later-messages](request-behind-a-proxy-takes-later-messages.md) | A purge, delete, unbind or cancel that a proxy holds back takes effect after its client has given up |
+| [amqplib-closes-a-blocked-connection-in-silence](amqplib-closes-a-blocked-connection-in-silence.md) | On a blocked connection, amqplib's close returns normally although its unconfirmed publishes are dropped |
 | [drained-node-on-an-old-disk-shows-as-drained](drained-node-on-an-old-disk-shows-as-drained.md) | A drained node that returns on an old disk shows as drained before it has erased that |
 | [closing-a-crowd-delays-other-vhosts](closing-a-crowd-delays-other-vhosts.md) | Closing a channel with thousands of consumers holds up other vhosts |
 | [memory-alarm-stops-workers-that-publish](memory-alarm-stops-workers-that-publish.md) | Under the memory alarm, a worker that publishes cannot work its backlog off |
@@ -40,10 +53,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [unfinished-deliveries-starve-others](unfinished-deliveries-starve-others.md) | AMQP 1.0 sessions that leave large deliveries unfinished stop a node's other consumers for a minute |
 | [retries-outrun-their-audit-on-full-disks](retries-outrun-their-audit-on-full-disks.md) | On full disks, retry loops that also feed an audit queue use up the reserve, and stop for good |
 
-| not fixed: the client's contract | |
-|---|---|
-| [amqplib-closes-a-blocked-connection-in-silence](amqplib-closes-a-blocked-connection-in-silence.md) | On a blocked connection, amqplib's close returns normally although its unconfirmed publishes are dropped |
-
 | fixed | |
 |---|---|
 | [disconnect-drops-what-stands-behind-a-subscribe](disconnect-drops-what-stands-behind-a-subscribe.md) | An MQTT DISCONNECT dropped the packets behind a SUBSCRIBE or UNSUBSCRIBE |
@@ -59,6 +68,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [wills-block-their-subscribers](wills-block-their-subscribers.md) | A wave of MQTT wills shut their subscribers' sessions for eleven minutes |
 | [unsubscribe-leaves-a-restored-subscription](unsubscribe-leaves-a-restored-subscription.md) | An MQTT UNSUBSCRIBE was acknowledged and did nothing, and `$share/` was granted |
 | [ordinary-devices-cannot-stay-connected](ordinary-devices-cannot-stay-connected.md) | Ordinary MQTT devices could not stay connected |
+| [init-returns-before-the-cluster-has-formed](init-returns-before-the-cluster-has-formed.md) | `drover init` returned before the other nodes had joined |
+| [stuck-holder-slows-every-get](stuck-holder-slows-every-get.md) | One worker whose results waited for a dead queue slowed every get of a sound queue |
 | [revocation-does-not-name-silent-nodes](revocation-does-not-name-silent-nodes.md) | A revocation was answered as done, without a word of the silent nodes that lacked it |
 | [drain-hangs-beside-a-suspect](drain-hangs-beside-a-suspect.md) | An AMQP 1.0 drain was never answered while another link of its session held a suspect |
 | [connection-close-refuses-a-client-id](connection-close-refuses-a-client-id.md) | `drover connection close` refused a device's client ID |

@@ -1,6 +1,6 @@
 # On a blocked connection, amqplib's close returns normally although its unconfirmed publishes are dropped
 
-Status: not fixed in full. The rest is the client's contract.
+Status: open
 
 ## How it showed
 

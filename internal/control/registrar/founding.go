@@ -16,7 +16,9 @@ import (
 const (
 	// foundingPatience is how long a node waits for its seeds before it refuses to found a cluster.
 	foundingPatience = 20 * time.Second
-	canvassPeriod    = 100 * time.Millisecond
+	// joinPatience is for a seed whose own --join does not lead to the founder.
+	joinPatience  = 5 * time.Second
+	canvassPeriod = 100 * time.Millisecond
 	// A node keeps a pledge for pledgeLasts after it was asked. The asker counts on it for half as long.
 	pledgeLasts = 4 * time.Second
 	// supportersKey holds the disks whose pledges let this node found its cluster.
@@ -99,6 +101,22 @@ func (f *Founding) await(deadline time.Duration, done func(error)) {
 		}
 		f.loop.After(canvassPeriod, func() { f.await(deadline, done) })
 	}
+}
+
+// AwaitSupporters follows a founding. It calls done once the nodes that pledged have joined, or have had joinPatience to.
+// Until then the cluster would pass for a whole one, and give a new queue too few copies.
+func (f *Founding) AwaitSupporters(hasJoined func(ident.Node) bool, done func()) {
+	deadline := f.loop.Now() + joinPatience
+	var look func()
+	look = func() {
+		isAbsent := func(seed string) bool { return f.supporters[seed] != 0 && !hasJoined(f.supporters[seed]) }
+		if f.loop.Now() < deadline && slices.ContainsFunc(f.seeds, isAbsent) {
+			f.loop.After(canvassPeriod, look)
+			return
+		}
+		done()
+	}
+	look()
 }
 
 // Probe asks the first seeds who is there, so that NamesOthers need not refuse a node while it finds out.

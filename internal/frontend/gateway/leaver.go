@@ -47,34 +47,44 @@ type catchUp struct {
 	channel      *channel
 	arrivedBytes int64
 	looks        int
-	// These are the signs of progress, as of progressAt.
+	progress     progress
+	progressAt   time.Duration
+}
+
+// progress changes whenever some of a channel's input is served.
+type progress struct {
 	postedBytes int64
 	backlog     int
-	progressAt  time.Duration
+}
+
+func (ch *channel) progress() progress {
+	return progress{postedBytes: ch.conn.postedBytes.Load(), backlog: len(ch.backlog)}
 }
 
 // isBehind is false for a client that goes on sending, since that has not closed. It is also false while publishes are blocked,
-// since the consumer that waits may be the one that would make room.
+// since the consumer that waits may be the one that would make room, and while the channel stands where a catchUp gave it up.
 func (u *catchUp) isBehind() bool {
 	ch, c := u.channel, u.channel.conn
 	arrivedBytes := c.arrivedBytes()
-	if c.toldBlocked || arrivedBytes >= u.arrivedBytes+crowdedBytes {
+	if c.toldBlocked || ch.stalledAt == ch.progress() || arrivedBytes >= u.arrivedBytes+crowdedBytes {
 		return false
 	}
 	isUnread := c.postedBytes.Load() < min(arrivedBytes, u.arrivedBytes)
-	isQueued := c.postedBatches.Load() > 0 && u.postedBytes < u.arrivedBytes // The loop has taken what was posted by the last look.
+	isQueued := c.postedBatches.Load() > 0 && u.progress.postedBytes < u.arrivedBytes // The loop has taken what was posted by the last look.
 	return isUnread || isQueued || ch.isAboutToRelease()
 }
 
 // await gives up after staleAfter without progress. What is ahead of the close may itself be waiting for the new consumer.
 func (u *catchUp) await(done func()) {
-	ch, c := u.channel, u.channel.conn
-	postedBytes, now := c.postedBytes.Load(), c.loop.Now()
-	if postedBytes != u.postedBytes || len(ch.backlog) != u.backlog {
+	ch := u.channel
+	reached, now := ch.progress(), ch.conn.loop.Now()
+	if reached != u.progress {
 		u.progressAt = now
+	} else if now-u.progressAt >= staleAfter {
+		ch.stalledAt = reached
 	}
 	isOver := ch.HasLeft() || !u.isBehind() || now-u.progressAt >= staleAfter
-	u.postedBytes, u.backlog = postedBytes, len(ch.backlog)
+	u.progress = reached
 	if isOver {
 		done()
 	} else {

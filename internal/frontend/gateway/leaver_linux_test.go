@@ -60,6 +60,12 @@ func TestACompetitorDoesNotWaitForEverForACloseThatMakesNoProgress(t *testing.T)
 	r.open().send(1, &amqp.QueueDeclare{Queue: "slow"}, &amqp.ChannelClose{})
 	eventually(t, "the request", func() bool { return r.hasCalled("declare") })
 	same(t, slices.Contains(<-r.uncover(func() {}), "close"), false)
+
+	r.onLoop(func() {
+		if r.broker.sinks[0].Uncover(func() {}) {
+			t.Error("the next competitor waits for the same stall")
+		}
+	})
 }
 
 func TestACompetitorDoesNotWaitForAClientWhoseInputIsServed(t *testing.T) {

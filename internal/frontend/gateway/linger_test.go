@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/rabbitmq/amqp091-go"
+
+	"github.com/drover-mq/drover/test/known"
 )
 
 func TestAmqplibsPublishesOutlastItsCloseOfABlockedConnection(t *testing.T) {
@@ -95,4 +97,14 @@ func closeAsAmqplibDoes(t *testing.T, prepare func(*amqp091.Connection, *amqp091
 	if check(t, err); q.Messages != jobs*messages {
 		t.Error("the publishes were dropped, but for", q.Messages)
 	}
+}
+
+func TestAmqplibsPublishesOutlastItsCloseThoughAnotherChannelAwaitsAConfirm(t *testing.T) {
+	known.Bug(t, "amqplib-closes-a-blocked-connection-in-silence", "the publishes were dropped")
+	closeAsAmqplibDoes(t, func(conn *amqp091.Connection, _ *amqp091.Channel) {
+		other, err := conn.Channel()
+		check(t, err)
+		check(t, other.Confirm(false))
+		check(t, other.Publish("", "elsewhere", false, false, amqp091.Publishing{Body: []byte("m")}))
+	})
 }

@@ -301,7 +301,7 @@ Repeating it changes nothing. Every node in that node's --join must be running, 
 				return err
 			}
 			if bootstrapped {
-				fmt.Fprintf(p.Stdout, "Bootstrapped a cluster at %s, with the administrator %q. The other nodes join within seconds: wait until `drover status` lists them all.\n", at, user)
+				fmt.Fprintf(p.Stdout, "Bootstrapped a cluster at %s, with the administrator %q. Nodes that are not in its --join follow within seconds: wait until `drover status` lists them all.\n", at, user)
 			} else {
 				fmt.Fprintf(p.Stdout, "The node at %s already belongs to a cluster. Nothing was changed.\n", at)
 			}

@@ -84,5 +84,8 @@ func (n *node) perform(b []byte) (r response, err error) {
 		return r, err
 	}
 	r.Bootstrapped, err = loop.Await(n.alive, n.loop, func(done func(bool, error)) { n.core.Init(*req.Init, done) })
+	if r.Bootstrapped {
+		_, err = loop.Await(n.alive, n.loop, func(done func(struct{}, error)) { n.core.AwaitFounders(func() { done(struct{}{}, nil) }) })
+	}
 	return r, err
 }

@@ -133,19 +133,10 @@ func (c *Cluster) claimAddresses() (err error) {
 
 // Form starts the nodes, bootstraps the cluster and waits until every node is ready.
 func (c *Cluster) Form(ctx context.Context) error {
-	for i := range c.Config.Nodes {
-		if _, err := c.Add(fmt.Sprint("r", i%c.Racks+1)); err != nil {
-			return err
-		}
-	}
-	nodes := c.Nodes()
-	err := c.retry(ctx, func() error {
-		return c.run(ctx, "init", "--at", nodes[0].address(peerPort), "--user", user,
-			"--secret-file", filepath.Join(c.Dir, "secret"), "--password-file", filepath.Join(c.Dir, "password"))
-	})
-	if err != nil {
+	if err := c.Found(ctx); err != nil {
 		return err
 	}
+	nodes := c.Nodes()
 	for _, n := range nodes {
 		if err := c.retry(ctx, func() error { return n.API().Ready(ctx) }); err != nil {
 			return fmt.Errorf("%s did not become ready: %w", n.Name, err)
@@ -157,6 +148,19 @@ func (c *Cluster) Form(ctx context.Context) error {
 			err = fmt.Errorf("the new cluster has not settled: %v", status)
 		}
 		return err
+	})
+}
+
+// Found starts the nodes, and returns as soon as `drover init` has.
+func (c *Cluster) Found(ctx context.Context) error {
+	for i := range c.Config.Nodes {
+		if _, err := c.Add(fmt.Sprint("r", i%c.Racks+1)); err != nil {
+			return err
+		}
+	}
+	return c.retry(ctx, func() error {
+		return c.run(ctx, "init", "--at", c.Nodes()[0].address(peerPort), "--user", user,
+			"--secret-file", filepath.Join(c.Dir, "secret"), "--password-file", filepath.Join(c.Dir, "password"))
 	})
 }
 

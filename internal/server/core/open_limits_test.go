@@ -1,0 +1,61 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/disk/memdisk"
+	"github.com/drover-mq/drover/internal/frontend/broker"
+	"github.com/drover-mq/drover/test/known"
+)
+
+func TestAClusterWhoseMachinesAllGoBackDoesNotServeAsIfNothingWereLost(t *testing.T) {
+	known.Bug(t, "snapshots-of-most-disks-lose-messages", "it serves without the confirmed message")
+	r := newRig(t, 1, 3)
+	q := r.declare(r.nodes[0], "q")
+	r.converge(r.nodes[0])
+	r.crash(r.nodes...)
+	snapshots := map[*machine]*memdisk.Disk{}
+	for _, n := range r.nodes {
+		snapshots[n] = n.disk.Clone()
+	}
+	r.start(r.nodes...)
+	r.converge(r.nodes[0])
+	r.client(r.nodes[0], q).publish("confirmed")
+	r.crash(r.nodes...)
+	for _, n := range r.nodes {
+		n.disk, n.anchor = snapshots[n], nil
+	}
+	r.start(r.nodes...)
+	r.RunFor(time.Minute)
+	if r.broadcaster(r.nodes[0]).messagesInQ() == 0 {
+		t.Error("it serves without the confirmed message")
+	}
+}
+
+func TestRejectPublishHoldsBesideASilentSubscriber(t *testing.T) {
+	known.Bug(t, "limits-are-passed", "a message beyond the limit was confirmed")
+	b, _ := newRig(t, 1, 3).silentSubscriber(broker.QueueDeclare{AutoDelete: true})
+	if b.broadcast(false); b.saved {
+		t.Error("a message beyond the limit was confirmed")
+	}
+}
+
+func TestAnAutoDeleteExchangeGoesWithItsLastQueueEvenAfterAPause(t *testing.T) {
+	known.Bug(t, "auto-delete-exchange-outlives-its-queue", "the exchange has stayed")
+	r := newRig(t, 1, 3)
+	r.RunFor(time.Minute)
+	leader := r.metadataLeader()
+	d := r.declarer(except(r.nodes, leader)[0])
+	d.Sink = &listener{}
+	d.subscribeToX(broker.QueueDeclare{Name: "q", AutoDelete: true}, true)
+	leader.loop.Pause()
+	d.node.loop.Post(func() { d.channel.Cancel("c", func(*amqp.Error) {}) })
+	r.RunFor(4 * time.Second)
+	leader.loop.Resume()
+	r.RunFor(10 * time.Minute)
+	if r.hasExchange(d.node, "x") {
+		t.Error("the exchange has stayed")
+	}
+}

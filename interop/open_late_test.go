@@ -1,0 +1,151 @@
+package interop
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"testing"
+
+	amqp "github.com/rabbitmq/amqp091-go"
+
+	"github.com/drover-mq/drover/test/known"
+	"github.com/drover-mq/drover/test/lab/cluster"
+)
+
+// A laggard is one client behind a proxy that can hold bytes back, and never passes on a hang-up.
+type laggard struct {
+	client
+	socket net.Conn
+	// up and down are locked while that direction is held. tookRequest tells of each read from the client.
+	up, down    sync.Mutex
+	tookRequest chan struct{}
+}
+
+func dialBehindAProxy(t *testing.T, n *cluster.Node) *laggard {
+	far, err := net.Dial("tcp", n.AMQPAddress())
+	must(t, err)
+	t.Cleanup(func() { far.Close() })
+	l := &laggard{tookRequest: make(chan struct{}, 1000)}
+	near, socket := net.Pipe()
+	pass := func(to io.Writer, from io.Reader, gate *sync.Mutex, took chan<- struct{}) {
+		buffer := make([]byte, 1<<16)
+		for read, err := from.Read(buffer); err == nil; read, err = from.Read(buffer) {
+			if took != nil {
+				took <- struct{}{}
+			}
+			gate.Lock()
+			to.Write(buffer[:read])
+			gate.Unlock()
+		}
+	}
+	go pass(far, near, &l.up, l.tookRequest)
+	go pass(near, far, &l.down, nil)
+	conn, err := amqp.DialConfig(n.AMQPURL()+"?heartbeat=0", amqp.Config{Dial: func(string, string) (net.Conn, error) { return socket, nil }})
+	must(t, err)
+	l.socket, l.client = socket, client{t: t, conn: conn}.another()
+	return l
+}
+
+func TestAPurgeThatAProxyHoldsBackTakesNoLaterMessage(t *testing.T) {
+	known.Bug(t, "request-behind-a-proxy-takes-later-messages", "the confirmed message is gone")
+	h := startCluster(t, 1)
+	c, late := dial(t, h.node(0).AMQPURL()), dialBehindAProxy(t, h.node(0))
+	c.queue("q", nil)
+	c.send("", "q", "old")
+	late.up.Lock()
+	for len(late.tookRequest) > 0 {
+		<-late.tookRequest
+	}
+	go late.QueuePurge("q", false)
+	receive(t, late.tookRequest)
+	late.socket.Close()
+
+	c.send("", "q", "new")
+	late.up.Unlock()
+	left := 2
+	eventually(t, "the purge arrives", func() bool {
+		q, err := c.inspect("q")
+		left = q.Messages
+		return err == nil && left < 2
+	})
+	if left == 0 {
+		t.Error("the confirmed message is gone")
+	}
+}
+
+func TestAConsumerWhoseCloseAProxyHoldsBackDoesNotPassItsMessages(t *testing.T) {
+	known.Bug(t, "consumer-overtakes-behind-a-proxy", "it got the second message first")
+	h := startCluster(t, 1)
+	c, old := dial(t, h.node(0).AMQPURL()), dialBehindAProxy(t, h.node(0))
+	c.queue("q", nil)
+	c.send("", "q", "1", "2")
+	old.take("q")
+	old.socket.Close()
+	if string(c.take("q").Body) == "2" {
+		t.Error("it got the second message first")
+	}
+}
+
+func TestNoUnflaggedDeliveryIsReadAfterItsRepeat(t *testing.T) {
+	known.Bug(t, "first-delivery-is-read-after-its-repeat", "it came unflagged after its repeat")
+	h := startCluster(t, 1)
+	c, slow := dial(t, h.node(0).AMQPURL()), dialBehindAProxy(t, h.node(0))
+	c.queue("q", table{"x-consumer-timeout": 1000})
+	deliveries := slow.consume("q")
+	slow.down.Lock()
+	c.send("", "q", "job")
+	repeat := c.take("q")
+	slow.down.Unlock()
+	if first, isOpen := <-deliveries; isOpen && repeat.Redelivered && !first.Redelivered {
+		t.Error("it came unflagged after its repeat")
+	}
+}
+
+func TestADeletedAdministratorCannotProceedWithoutSilentNodes(t *testing.T) {
+	known.Bug(t, "deleted-administrator-can-waive", "the deleted administrator was let in")
+	h := startCluster(t, 3)
+	stale, other := h.node(2), h.node(0)
+	apiOf(other).do(t, "PUT /api/users/ann", `{"password": "a-password", "tags": "administrator"}`, nil)
+	address, err := url.Parse(string(apiOf(stale)))
+	must(t, err)
+	address.User = url.UserPassword("ann", "a-password")
+	eventually(t, "it knows the user", func() bool { return api(address.String()).try(t, "GET /api/whoami", "", nil) == http.StatusOK })
+	stale.Pause()
+	eventually(t, "it shows as down", func() bool {
+		out, _ := h.Command(t.Context(), other, "status").Output()
+		return strings.Contains(string(out), "node_down")
+	})
+	eventually(t, "the user is deleted", func() bool {
+		status := apiOf(other).try(t, "DELETE /api/users/ann", "", nil)
+		return status == http.StatusNoContent || status == http.StatusNotFound
+	})
+	h.node(0).Kill()
+	h.node(1).Kill()
+	stale.Resume()
+
+	status := 0
+	eventually(t, "it judges the login", func() bool {
+		status = api(address.String()).try(t, "POST /v1/proceed-without", "{}", nil)
+		return status < http.StatusInternalServerError
+	})
+	if status == http.StatusOK {
+		t.Error("the deleted administrator was let in")
+	}
+}
+
+func TestDropsNamesAnExclusiveQueueThatDiedWithItsNode(t *testing.T) {
+	known.Bug(t, "reports-that-mislead", "no row names the queue")
+	h := startCluster(t, 3)
+	here, dying := h.node(0), h.node(2)
+	c := dial(t, dying.AMQPURL())
+	must(t, errorOf(c.QueueDeclare("mine", false, false, true, false, nil)))
+	c.send("", "mine", "1")
+	dying.Kill()
+	eventually(t, "the queue is given up", func() bool { return apiOf(here).try(t, "GET /api/queues/%2F/mine", "", nil) == http.StatusNotFound })
+	if !strings.Contains(h.command(t, "drops"), "mine") {
+		t.Error("no row names the queue")
+	}
+}

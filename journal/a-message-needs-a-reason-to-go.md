@@ -43,7 +43,7 @@ A message has no free bit, so *spare* shares one with a mark that only dead lett
 
 - A crashed requester's replies go to the quarantine if its queue is auto-delete and not exclusive. So do the events of the only subscriber of a key of a direct exchange.
 - A job that is not mandatory, and reaches its only worker through a topic or fanout exchange, still counts as a broadcast.
-- Broadcasts that were stored before the finalize have no mark, and can be kept once.
+- Broadcasts that were stored before the finalize have no mark, and are kept. At first the jobs from then were dropped instead, unless one more had come since. An independent check found that.
 
 ## Checks
 

@@ -22,4 +22,5 @@ To keep the copies themselves would have delayed every delete, and made drains w
 
 ## Cost
 
-Up to 2 MiB for each cell. A publish that was on its way to an exclusive queue when that queue's node died is nacked, if another queue would take its place.
+Up to 2 MiB for each cell.
+The first version also nacked all that was sent to an exclusive queue after its node had died in silence, which an independent check showed at once. No node can answer for such a queue, so those publishes are still passed on, flagged (`TestAPublishToAnExclusiveQueueThatGoesWithItsNodeIsPassedOn`). One that its client had committed just before that death can so be done twice.

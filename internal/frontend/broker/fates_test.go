@@ -9,6 +9,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/routing"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 )
@@ -365,4 +366,15 @@ func TestTheSealOfAnAbandonedDeleteDoesNotUndoABind(t *testing.T) {
 		r.settle()
 		r.wantQueue("q", "event")
 	}
+}
+
+func TestAFailureAfterTheUpgradeKeepsTheJobsFromBeforeIt(t *testing.T) {
+	r := newRig(t)
+	r.state.Upgrade.Active = version.Sixth
+	s := r.subscriber("nobody")
+	addresses["by name"].publish(r.connect(0), "", "q", amqp.Properties{})
+	r.settle()
+	r.state.Upgrade.Active = version.Seventh
+	s.conn.Close(nil)
+	r.wantQuarantineToHave(true)
 }

@@ -26,11 +26,12 @@ type lane struct {
 	pb   *Publisher
 	name string
 
-	group    ident.Group
-	queue    session.Queue // by value: at a few messages a second, each has a new lane
-	era      uint64        // the metadata's, when the name meant group
-	inflight int
-	hasEnded bool // group has answered ErrGone
+	group       ident.Group
+	queue       session.Queue // by value: at a few messages a second, each has a new lane
+	era         uint64        // the metadata's, when the name meant group
+	inflight    int
+	hasEnded    bool // group has answered ErrGone
+	isTemporary bool
 
 	waiting []*flight
 	looking bool
@@ -88,7 +89,7 @@ func (ln *lane) flowing() bool { return len(ln.waiting) == 0 && !ln.looking }
 
 func (ln *lane) aim(q *meta.Queue) {
 	ln.group, ln.queue, ln.hasEnded = q.Group, *ln.pb.b.Handle(q), false
-	ln.era = ln.pb.b.Metadata.Cluster().Era
+	ln.era, ln.isTemporary = ln.pb.b.Metadata.Cluster().Era, q.Temporary()
 }
 
 func (ln *lane) send(p *flight) {
@@ -109,7 +110,9 @@ func (ln *lane) wait(p *flight) {
 func (ln *lane) Keeps(id uint64) bool { return ln.pb.Keeps(id) }
 
 // GoneInDoubt implements session.Doubter.
-func (ln *lane) GoneInDoubt(id uint64) { ln.pb.GoneInDoubt(id) }
+func (ln *lane) GoneInDoubt(id uint64, wentWithItsNode bool) {
+	ln.pb.GoneInDoubt(id, wentWithItsNode && ln.isTemporary)
+}
 
 // Confirm implements session.Confirmer.
 func (ln *lane) Confirm(id uint64, err error) {
@@ -194,7 +197,7 @@ func (ln *lane) resolved(q *meta.Queue, err error, askedSeq uint64) (ended []*fl
 	}
 	for _, p := range waiting {
 		switch {
-		case found && p.mayBeSaved, uplink.Unanswered(err) && !ln.pb.keeps(p):
+		case found && p.mayBeWorkedOn, uplink.Unanswered(err) && !ln.pb.keeps(p):
 			p.giveUp()
 			ended = append(ended, p)
 		case found:

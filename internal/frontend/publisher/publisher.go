@@ -159,6 +159,7 @@ type flight struct {
 	saved, failed bool
 	givenUp       bool // for want of an answer, or of room
 	mayBeSaved    bool // by a queue that has been deleted since
+	mayBeWorkedOn bool // see GoneInDoubt
 	foundFull     bool
 	hasFallback   bool
 	charged       quota.Size // what it adds to a vhost that has a limit on that
@@ -329,7 +330,7 @@ func (pb *Publisher) dispatch(p *flight) bool {
 			return false
 		}
 		queues = p.leaveOutVisited(&route)
-		if p.mayBeSaved && (len(queues) > 0 || route.ByName) { // See GoneInDoubt.
+		if p.mayBeWorkedOn && (len(queues) > 0 || route.ByName) { // See GoneInDoubt.
 			p.giveUp()
 			return true
 		}
@@ -494,9 +495,16 @@ func (pb *Publisher) Confirm(id uint64, err error) {
 
 // GoneInDoubt implements session.Doubter. If no queue takes the place of the one that has gone, it does not matter whether
 // the message came before the deletion or after. If one does, the message is given up, since a worker may have had it already.
-func (pb *Publisher) GoneInDoubt(id uint64) {
+//
+// An exclusive queue that goes with its node is the exception. Nothing could ever end the doubt, which all have that were sent since
+// that node fell silent, and its only client has gone too. Such a message is passed on, flagged.
+func (pb *Publisher) GoneInDoubt(id uint64, wentWithItsNode bool) {
 	p := pb.b.publishes.of(id)
-	p.mayBeSaved = p.mayBeSaved || !pb.vets(p)
+	if pb.vets(p) {
+		return
+	}
+	p.mayBeSaved, p.mayBeWorkedOn = true, p.mayBeWorkedOn || !wentWithItsNode
+	p.Terms.Options |= queue.MayRepeat
 }
 
 func (pb *Publisher) legEnded(p *flight) {

@@ -62,6 +62,15 @@ func (s *session) knows(n ident.Node) bool {
 	return slices.Contains(s.members, n) || slices.Contains(s.located, n)
 }
 
+// hasLostItsOnlyNode reports whether the queue was last known to have one copy, and that node is down.
+func (s *session) hasLostItsOnlyNode() bool {
+	nodes := s.members
+	if len(nodes) == 0 {
+		nodes = s.located
+	}
+	return len(nodes) == 1 && !s.client.mesh.Alive(nodes[0])
+}
+
 func (s *session) watch(n ident.Node) {
 	if n != s.leader {
 		s.client.swapLeader(s.leader, n)

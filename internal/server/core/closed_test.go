@@ -270,3 +270,26 @@ func TestAPublishFollowsARedeclaredQueueThoughALinkIsBroken(t *testing.T) {
 		}
 	})
 }
+
+func TestAPublishToAnExclusiveQueueThatGoesWithItsNodeIsPassedOn(t *testing.T) {
+	for _, exchange := range []string{"", "work"} {
+		eachSeed(t, 3, func(r *rig) {
+			s := r.awayWorker("fanout", amqp.Table{"alternate-exchange": "amq.fanout"}, broker.QueueDeclare{Exclusive: true})
+			s.bindTo("amq.fanout", "other")
+			s.isConfirmed(exchange, "q")
+			s.away.loop.Pause()
+			s.answered = false
+			s.node.loop.Post(func() { s.channel.Publish(amqp.NewMessage(exchange, "q", nil, nil), false, 1) })
+			for range 30 {
+				r.RunFor(time.Second)
+				if _, err := r.declarer(r.nodes[1]).declare(broker.QueueDeclare{Name: "q", Exclusive: true}); err == nil {
+					break
+				}
+			}
+			r.await("a confirm or a nack", func() bool { return s.answered })
+			if !s.saved {
+				r.Errorf("the publish to %q is nacked", exchange)
+			}
+		})
+	}
+}

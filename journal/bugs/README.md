@@ -20,6 +20,11 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [consumer-overtakes-behind-a-proxy](consumer-overtakes-behind-a-proxy.md) | A consumer whose close a proxy holds back gets later messages before its own |
 | [request-behind-a-proxy-takes-later-messages](request-behind-a-proxy-takes-later-messages.md) | A purge, delete, unbind or cancel that a proxy holds back takes effect after its client has given up |
 | [amqplib-closes-a-blocked-connection-in-silence](amqplib-closes-a-blocked-connection-in-silence.md) | On a blocked connection, amqplib's close returns normally although its unconfirmed publishes are dropped |
+| [disk-filled-in-an-instant-stalls-its-log](disk-filled-in-an-instant-stalls-its-log.md) | Another program that fills a roomy disk in an instant can stall that node until room is freed |
+| [restart-in-a-drain-moves-more-copies](restart-in-a-drain-moves-more-copies.md) | A restart in the middle of a drain has far more copies moved than the drain needs |
+| [mildly-sick-node-is-not-named](mildly-sick-node-is-not-named.md) | A node that is only a little slow is named late or never, and other nodes' clients feel it |
+| [status-is-silent-under-a-new-leader](status-is-silent-under-a-new-leader.md) | A new leader of the metadata does not answer for the status until the nodes have reported |
+| [drain-waits-for-its-only-slow-target](drain-waits-for-its-only-slow-target.md) | A drain does not end while its only possible target is seconds behind |
 | [drained-node-on-an-old-disk-shows-as-drained](drained-node-on-an-old-disk-shows-as-drained.md) | A drained node that returns on an old disk shows as drained before it has erased that |
 | [closing-a-crowd-delays-other-vhosts](closing-a-crowd-delays-other-vhosts.md) | Closing a channel with thousands of consumers holds up other vhosts |
 | [memory-alarm-stops-workers-that-publish](memory-alarm-stops-workers-that-publish.md) | Under the memory alarm, a worker that publishes cannot work its backlog off |

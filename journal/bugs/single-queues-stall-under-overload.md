@@ -10,6 +10,9 @@ In the project's own [drain under overload](../sick-links.md), single queues wai
 [On twelve machines](../separate-machines.md), a queue stalled for 4.6 s when a lost zone's 16,000 clients reconnected. That may have another cause, and it did not repeat at a smaller size.
 With six nodes and 3,000 queues, 2,000 of 6,000 connections came back, and no queue stalled for over 1.6 s for the clients that had stayed.
 
+Other delays under load were never traced, and may have these causes or others. [On machines whose hosts withheld CPU](../real-machines-for-v0.7.0.md), the p99 was up to 8 s before a drain and 10.7 s in it, and up to 5.8 s after the loss of a zone.
+[Whole checks of the promises](../promise-checks.md) on a machine with a load of over 400 had delayed messages up to 29 s late. None of these runs has been repeated with v0.8.0.
+
 ## Cause
 
 On real processes it is unknown. In simulated time, on links of 256 KiB/s, there were two ways to such a stall.
@@ -19,7 +22,7 @@ On real processes it is unknown. In simulated time, on links of 256 KiB/s, there
 
 ## Fix
 
-The first is fixed: a grant is at most a sixteenth of the account, and [the door](../the-door.md) gives channels turns. Moves do not yield to a link's lag, so the second remains.
+The first is fixed: a grant is at most a sixteenth of the account, and [the door](../the-door.md) gives channels turns. Moves now [start more slowly while links lag](../a-window-for-moves.md), but the bytes that they fetch keep their floor and their 4 MiB in flight, so the second remains. The simulated stall in a drain is 5.6 s with v0.8.0.
 
 | longest stall, at twice what the links carry | before, s | now, s |
 |---|---|---|

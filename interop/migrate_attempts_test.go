@@ -11,6 +11,7 @@ import (
 
 	amqp "github.com/rabbitmq/amqp091-go"
 
+	"github.com/drover-mq/drover/test/known"
 	"github.com/drover-mq/drover/test/lab/cluster"
 )
 
@@ -308,5 +309,29 @@ func TestAQueueWhoseLimitCountsTheMoverIsMovedOnlyWithConsent(t *testing.T) {
 	startMover(t, from, to, riskLast).finish(t, 0)
 	for _, name := range []string{"q", "caught", "one"} {
 		wantEqual(t, "the headers, which would show an earlier delivery", len(moved.expect(name, "m").Headers), 0)
+	}
+}
+
+func TestAKilledMoverCostsNoLastAttempt(t *testing.T) {
+	known.Bug(t, "killed-mover-drops-a-last-attempt", "the source has dropped")
+	from, to := startCountingDrover(t), startLoneDrover(t)
+	old := dial(t, from.urls[0])
+	for _, c := range []client{old, dial(t, to.urls[0])} {
+		c.queue("q", table{"x-delivery-limit": 3})
+	}
+	to.api.do(t, "PUT /api/policies/%2F/small", `{"pattern": "^q$", "definition": {"max-length-bytes": 1}}`, nil)
+	old.send("", "q", "worn")
+	wear(t, old, 3)
+	m := startMover(t, from, to, "--follow", riskLast)
+	awaitTaken(t, old)
+	must(t, m.Process.Kill())
+	var state amqp.Queue
+	eventually(t, "the mover's consumer is gone", func() bool {
+		var err error
+		state, err = old.inspect("q")
+		return err == nil && state.Consumers == 0
+	})
+	if state.Messages == 0 {
+		t.Error("the source has dropped the message")
 	}
 }

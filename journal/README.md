@@ -52,7 +52,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [twelve machines](twelve-machines.md) | the p99 at the target's load for a node on real machines, with a drain, a lost zone and a power cut |
 | [real machines, for v0.7.0](real-machines-for-v0.7.0.md) | the whole target, its blackout, the headline beside a raw copy, and a zone that is replaced |
 | [the customer's scripts](the-customers-scripts.md) | all 522 against the candidate for v0.7.0, with a verdict on each that did not pass |
-| [a mover that hung](migrate-hangs-after-an-interrupt.md) | mended in part: `migrate --follow` once did not end after an interrupt |
+| [a mover that hung](migrate-hangs-after-an-interrupt.md) | `migrate --follow` once did not end after an interrupt; the search for its cause |
 | [one pace for moves](one-pace-for-moves.md) | shelves and single queues share one rate, which follows the tail of the confirms; the tail of a drain; each missed row's roofline |
 | [a window for moves](a-window-for-moves.md) | why a rate of moves beat the clients' door, and why the window follows the worst node and not one's own |
 | [the end of a drain](the-end-of-a-drain.md) | a trace at full size: the metadata's leader was the limit, and not the pace; shelves report less; the metadata's own move |
@@ -193,6 +193,8 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [standstills](standstills.md) | a node's own pause is no measure of its network |
 | [blackouts-beside-a-dead-node](blackouts-beside-a-dead-node.md) | two cures in the model, and why neither was built |
 | [restore-under-a-hold](restore-under-a-hold.md) | restored queues stand still, and each run has one record |
+| [restores-in-parts](restores-in-parts.md) | the command runs a large import; why a restore may pass the bounds of the catalog |
+| [moving-what-devices-store](moving-what-devices-store.md) | retained messages that change at both brokers; why RabbitMQ's sessions are left out |
 | [backup-as-a-cut](backup-as-a-cut.md) | a backup has each job or its result |
 | [backup-store](backup-store.md) | deleting only on positive evidence |
 | [tools-mark-what-they-bring](tools-mark-what-they-bring.md) | the quarantine gets what a tool has brought and a queue would drop, so the tools predict nothing; envelopes; `--only` |

@@ -4,6 +4,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [killed-mover-drops-a-last-attempt](killed-mover-drops-a-last-attempt.md) | With `--allow-last-attempts`, a mover that is killed makes the source drop the messages on their last attempt |
+| [forgotten-bindings-drop-publishes](forgotten-bindings-drop-publishes.md) | After a recovery of the metadata, publishes for forgotten bindings are confirmed and dropped |
 | [publish-follows-its-will](publish-follows-its-will.md) | A device's publish can follow its will, if its node is cut off |
 | [mqtt-repeats-after-a-failure](mqtt-repeats-after-a-failure.md) | After a failure, an MQTT publish with QoS 2 comes twice, and a will can follow a DISCONNECT or come again |
 | [access-outlasts-its-removal](access-outlasts-its-removal.md) | Access outlasts its removal |
@@ -60,6 +62,27 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [restore-loses-keys-in-silence](restore-loses-keys-in-silence.md) | A restore could give messages to a queue that lacked the policy for their keys |
+| [migrate-ends-too-soon](migrate-ends-too-soon.md) | `migrate` exited with 0 beside RabbitMQ's delayed exchanges, and after a late limit on the way back |
+| [new-words-split-the-metadata](new-words-split-the-metadata.md) | An error's new words made the metadata's copies differ in a mixed cluster |
+| [bad-input-is-misread](bad-input-is-misread.md) | A limit of `null` was imported as 0, and keys in other forms got a misleading error |
+| [recovery-of-many-queues](recovery-of-many-queues.md) | `recover` took the last node past its memory limit, and counted only 10,000 stopped queues |
+| [drain-hangs-after-a-recovery](drain-hangs-after-a-recovery.md) | After `recover --metadata`, the drain of the dead nodes never ended |
+| [backup-holds-up-confirms](backup-holds-up-confirms.md) | A backup stopped the confirms of all queues in use |
+| [restore-passes-the-memory-limit](restore-passes-the-memory-limit.md) | A restore of large messages took a node past its memory limit |
+| [rotten-inode-stops-a-salvage](rotten-inode-stops-a-salvage.md) | One rotten inode stopped `inspect --salvage` altogether |
+| [closed-queue-is-restored-twice](closed-queue-is-restored-twice.md) | A restore doubled a closed queue's letters, and the next backup had two queues of one name |
+| [republish-lacks-the-quarantine](republish-lacks-the-quarantine.md) | `republish` stopped at the first letter of a quarantine that the cluster did not have yet |
+| [bad-sector-stops-a-restore](bad-sector-stops-a-restore.md) | One bad sector stopped `restore --accept-loss` for all queues |
+| [known-damage-is-counted-and-reused](known-damage-is-counted-and-reused.md) | After a failed `verify`, `prune` deleted the last sound backup, and new backups reused the damage |
+| [lossy-restore-doubles-and-skips](lossy-restore-doubles-and-skips.md) | A repeated `restore --accept-loss` doubled some messages, skipped others, and exited with 0 |
+| [migrate-waits-for-ever](migrate-waits-for-ever.md) | `migrate` and `republish` could wait for ever for a broker, even after Ctrl-C |
+| [moved-sessions-are-deaf](moved-sessions-are-deaf.md) | MQTT's sessions that came from RabbitMQ, or went there, were present and deaf |
+| [migrate-leaves-retained-messages](migrate-leaves-retained-messages.md) | `migrate` left every retained message behind, and exited with 0 |
+| [repeated-restore-revives-retained-messages](repeated-restore-revives-retained-messages.md) | A repeated restore brought back a retained message that a client had cleared |
+| [backup-does-not-fit-its-twin](backup-does-not-fit-its-twin.md) | A verified backup could not be restored into a cluster like its own |
+| [older-command-omits-retained-messages](older-command-omits-retained-messages.md) | An older `backup` or `restore` left out retained messages, and exited with 0 |
+| [large-backup-cannot-be-read](large-backup-cannot-be-read.md) | A complete backup of over 131,072 queues with messages could not be read |
 | [disconnect-drops-what-stands-behind-a-subscribe](disconnect-drops-what-stands-behind-a-subscribe.md) | An MQTT DISCONNECT dropped the packets behind a SUBSCRIBE or UNSUBSCRIBE |
 | [next-connection-drops-the-last-ones-publishes](next-connection-drops-the-last-ones-publishes.md) | An MQTT client's next connection, or the tenth second after its DISCONNECT, dropped its publishes |
 | [mqtt-drops-were-not-counted](mqtt-drops-were-not-counted.md) | `drover drops` missed MQTT messages that a node had read |

@@ -12,7 +12,7 @@ JSON replaces bytes that are not UTF-8. [The same bug in routing keys](export-ma
 
 ## Fix
 
-The export has such a name in base64 too, for queues, exchanges and both ends of a binding. Text in the arguments of a queue or an exchange is still changed.
+The export has such a name in base64 too, for queues, exchanges and both ends of a binding. Arguments that JSON would change have since got such a form too.
 
 ## Test
 

@@ -27,6 +27,8 @@ We did not simply count every skipped queue that has a dead-letter exchange. Wit
 - The steps are counted along each feeder's shortest route. A message that takes a longer one, and hops within each 11 s, could still be missed.
 - RabbitMQ's plugin for delayed exchanges keeps its messages in no queue, and the mover does not count them. We had no such plugin to test with. The runbook's last step and the known issues say to wait for the longest delay.
 
+The last two [have since been mended](migrate-ends-too-soon.md).
+
 ## Tests
 
 `interop`: `TestTheMoverIsNotDoneWhileASkippedQueueCanDeadLetterIntoAMovedOne`, against RabbitMQ 4.

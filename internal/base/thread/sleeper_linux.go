@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Sleeper finds out for how long its process is stopped: by a signal, in a freezer, or with its virtual machine.
+// Sleeper finds out for how long its process is stopped: by a signal, in a freezer, or with its machine.
 // It has the thread of the goroutine that made it, until Close.
 type Sleeper struct {
 	schedstat *os.File // nil if the kernel has none
@@ -50,9 +50,9 @@ func (s *Sleeper) Sleep(d time.Duration) (stopped time.Duration) {
 //go:norace
 func (s *Sleeper) sleep() {
 	entersyscallblock()
-	_, _, _ = syscall.RawSyscall6(syscall.SYS_CLOCK_GETTIME, unix.CLOCK_MONOTONIC, uintptr(unsafe.Pointer(&s.before)), 0, 0, 0, 0)
+	_, _, _ = syscall.RawSyscall6(syscall.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&s.before)), 0, 0, 0, 0)
 	_, _, _ = syscall.RawSyscall6(syscall.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&s.length)), 0, 0, 0, 0, 0)
-	_, _, _ = syscall.RawSyscall6(syscall.SYS_CLOCK_GETTIME, unix.CLOCK_MONOTONIC, uintptr(unsafe.Pointer(&s.after)), 0, 0, 0, 0)
+	_, _, _ = syscall.RawSyscall6(syscall.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&s.after)), 0, 0, 0, 0)
 	exitsyscall()
 }
 

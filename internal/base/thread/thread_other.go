@@ -37,3 +37,6 @@ func (*Sleeper) Sleep(d time.Duration) (stopped time.Duration) {
 	time.Sleep(d)
 	return 0
 }
+
+// SinceBoot is nil, since only Linux's clock is known to run on while the machine is suspended.
+var SinceBoot func() time.Duration

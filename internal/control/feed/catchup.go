@@ -50,7 +50,7 @@ func (u *catchingUp) AwaitCatchUp(ctx context.Context) {
 // MayLackRevocation reports whether the node has stood still, so that it must catch up before it accepts a login. Any goroutine may ask.
 func (u *catchingUp) MayLackRevocation() bool {
 	until := time.Duration(u.currentUntil.Load())
-	return until != 0 && u.client.loop.Now() >= until
+	return until != 0 && u.client.loop.Exact() >= until
 }
 
 func (u *catchingUp) pulse() {

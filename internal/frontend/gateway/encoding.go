@@ -126,7 +126,7 @@ func (e *encoding) fresh(clock loop.Loop) bool {
 	for _, u := range e.unflagged {
 		end = min(end, u.lease.End())
 	}
-	return len(e.unflagged) == 0 || clock.Now() < end
+	return len(e.unflagged) == 0 || clock.Exact() < end
 }
 
 // flagEnded flags the deliveries whose leases have ended.

@@ -5,7 +5,7 @@ import (
 	"os"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/drover-mq/drover/internal/base/thread"
 )
 
 // machineClock returns what tells this boot from all others, and a clock that counts from it.
@@ -16,9 +16,5 @@ func machineClock() (boot uint64, sinceBoot func() time.Duration) {
 	}
 	hash := fnv.New64a()
 	hash.Write(id)
-	return hash.Sum64(), func() time.Duration {
-		var since unix.Timespec
-		_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &since) // Every kernel that Go runs on has it.
-		return time.Duration(since.Nano())
-	}
+	return hash.Sum64(), thread.SinceBoot
 }

@@ -154,6 +154,9 @@ func (l *Loop) Rand() *rand.Rand { return l.rand }
 // Lag implements loop.Loop.
 func (l *Loop) Lag() time.Duration { return l.FeignedLag }
 
+// Exact implements loop.Loop.
+func (l *Loop) Exact() time.Duration { return l.Now() }
+
 // Waited implements loop.Loop. Events wait only while the loop is paused.
 func (l *Loop) Waited() time.Duration {
 	if l.postedAt == 0 {

@@ -98,6 +98,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [ordinary-devices-cannot-stay-connected](ordinary-devices-cannot-stay-connected.md) | Ordinary MQTT devices could not stay connected |
 | [init-returns-before-the-cluster-has-formed](init-returns-before-the-cluster-has-formed.md) | `drover init` returned before the other nodes had joined |
 | [stuck-holder-slows-every-get](stuck-holder-slows-every-get.md) | One worker whose results waited for a dead queue slowed every get of a sound queue |
+| [delayed-broadcast-freezes-its-node](delayed-broadcast-freezes-its-node.md) | One delayed broadcast froze its node |
+| [suspended-node-confirms-past-a-binding](suspended-node-confirms-past-a-binding.md) | A machine that was suspended confirmed under a lease that had ended |
 | [revocation-does-not-name-silent-nodes](revocation-does-not-name-silent-nodes.md) | A revocation was answered as done, without a word of the silent nodes that lacked it |
 | [drain-hangs-beside-a-suspect](drain-hangs-beside-a-suspect.md) | An AMQP 1.0 drain was never answered while another link of its session held a suspect |
 | [connection-close-refuses-a-client-id](connection-close-refuses-a-client-id.md) | `drover connection close` refused a device's client ID |

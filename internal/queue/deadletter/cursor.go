@@ -90,6 +90,8 @@ type shipment struct {
 	awaited int
 	// stalled says that the last attempt brought no verdict. The next waits until a knock has had one.
 	stalled, knocking bool
+	// askedAt is when the last attempt or knock began.
+	askedAt time.Duration
 	// mayBeShared says that the target may have some of the letters, and lacksRoom that it has found no room for one.
 	mayBeShared, lacksRoom bool
 	// taken is how many of the first letters the target has. refusal, unless it is Unknown, is its final answer to the next.
@@ -164,6 +166,7 @@ func (f *Forwarder) ship(c *cursor) {
 	case f.now < c.resumeAt || len(c.parcel) == 0 || !c.isCommitted || c.answers != nil || c.knocking:
 	case c.isFinal():
 		f.settle(c)
+	case f.window.isShut():
 	case c.lacksRoom && c.mayBeShared:
 		f.endRound(c)
 	case c.stalled || f.courier.Stalled(c.Target):

@@ -156,6 +156,7 @@ type Forwarder struct {
 	// hasParcels says that some cursor has one.
 	hasParcels bool
 
+	window window
 	pages  pages
 	loader loader
 	review review
@@ -193,13 +194,14 @@ func (f *Forwarder) Step(now time.Duration) bool {
 	if !f.follow() {
 		return false
 	}
-	f.now, f.hasParcels = now, false
+	f.now = now
 	f.countUnrouted(false)
 	f.pages.noteEnd()
-	for _, c := range f.plan.cursors {
-		f.ship(c)
-		f.hasParcels = f.hasParcels || len(c.parcel) > 0
+	if now < f.window.restsUntil {
+		f.source.StepBy(f.window.restsUntil)
+		return true
 	}
+	f.shipAll()
 	f.stepReview()
 	for _, c := range f.plan.cursors {
 		f.watchPace(c)

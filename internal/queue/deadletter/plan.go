@@ -130,10 +130,15 @@ func (p *plan) amend(storedBytes int) (keptBytes uint64, record []byte) {
 		}
 	}
 	b = wire.Bool(b, false)
-	for _, name := range slices.Sorted(maps.Keys(p.had)) {
-		if had := p.had[name]; isWhole || !had.flipped.IsEmpty() {
-			b = had.append(wire.Bytes(wire.Bool(b, true), name), isWhole)
+	var takers []string
+	for name, had := range p.had {
+		if isWhole || !had.flipped.IsEmpty() {
+			takers = append(takers, name)
 		}
+	}
+	slices.Sort(takers)
+	for _, name := range takers {
+		b = p.had[name].append(wire.Bytes(wire.Bool(b, true), name), isWhole)
 	}
 	b = wire.Bool(b, false)
 	if isWhole {

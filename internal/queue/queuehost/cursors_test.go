@@ -2,6 +2,7 @@ package queuehost
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -146,4 +147,30 @@ func TestASalvageInTheMiddleOfABacklogLosesNoOtherLetter(t *testing.T) {
 		to.consume()
 	}
 	want(t, []int{countDistinct(t, []*target{even, odd}), countDistinct(t, []*target{sound})}, fmt.Sprint([]int{p.sent - 1, p.sent}))
+}
+
+// The first targets are down, and must not keep the others from their turn.
+func TestALetterForThousandsOfTargetsGoesToAFewAtATime(t *testing.T) {
+	const targets, down, window = 5000, 1500, 1024
+	w, p := newDelayQueue(t, 1), new(publisher)
+	var all []*target
+	for i := range targets {
+		all = append(all, w.targets.addStalled(fmt.Sprint(i), true))
+		all[i].down = i < down
+	}
+	p.send(w.nodes[3], 1, 0)
+	for began := w.Now(); slices.ContainsFunc(all[down:], func(to *target) bool { return !to.has(1)() }); {
+		before := w.targets.sendings
+		if w.RunFor(ms); w.targets.sendings-before > window || w.Now()-began > 5*time.Second {
+			t.Fatalf("%d letters left at once, after %v", w.targets.sendings-before, w.Now()-began)
+		}
+	}
+	for _, to := range all[:down] {
+		to.down = false
+	}
+	w.awaitEmpty(p)
+	for _, to := range all {
+		to.consume()
+		want(t, to.got, "[0]")
+	}
 }

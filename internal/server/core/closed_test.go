@@ -274,8 +274,16 @@ func TestAPublishFollowsARedeclaredQueueThoughALinkIsBroken(t *testing.T) {
 func TestAPublishToAnExclusiveQueueThatGoesWithItsNodeIsPassedOn(t *testing.T) {
 	for _, exchange := range []string{"", "work"} {
 		eachSeed(t, 3, func(r *rig) {
-			s := r.awayWorker("fanout", amqp.Table{"alternate-exchange": "amq.fanout"}, broker.QueueDeclare{Exclusive: true})
+			s, owner := awayWorker{broadcaster: r.broadcaster(r.nodes[0]), away: r.nodes[2]}, r.declarer(r.nodes[2])
+			s.must(func(done func(*amqp.Error)) {
+				s.channel.DeclareExchange(broker.ExchangeDeclare{Name: "work", Type: "fanout", Args: amqp.Table{"alternate-exchange": "amq.fanout"}}, done)
+			})
+			s.create(broker.QueueDeclare{Name: "other", Durable: true})
 			s.bindTo("amq.fanout", "other")
+			owner.create(broker.QueueDeclare{Name: "q", Exclusive: true})
+			owner.must(func(done func(*amqp.Error)) {
+				owner.channel.Bind(broker.Binding{Source: "work", Destination: "q"}, done)
+			})
 			s.isConfirmed(exchange, "q")
 			s.away.loop.Pause()
 			s.answered = false

@@ -32,6 +32,7 @@ The last check asks the queue's gateways too. It runs only when the wait has run
 ## Wrong guesses
 
 - At first a vouch counted only for the very next term. A test with an election that nobody won showed that terms are skipped. It now counts if it is from the last leader that the copy knew.
+- A gateway that was down first held an expiry for 5 minutes, whatever else was known. A simulated cluster then did not come to rest in time, although its dead node had been drained. A node that is down and is being drained or replaced now holds none.
 - We expected to need a new format for entries. None was needed.
 
 ## What it costs

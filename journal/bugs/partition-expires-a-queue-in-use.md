@@ -16,7 +16,7 @@ A leader saw an outage only if its queue lacked its own majority. And a passive 
 - So must each node that has a session with the queue, unless it can have no clients any more. That covers a client whose own node is on the small side.
 - A passive declare of a queue that can expire waits for the queue.
 
-MQTT's sessions are such queues. See [the decision](../expiry-needs-proof.md).
+MQTT's sessions are such queues, and `TestASessionOutlastsAnOutageOfTheMetadata` has one. See [the decision](../expiry-needs-proof.md).
 
 ## Test
 

@@ -88,7 +88,8 @@ func (r *Reach) Serves(id ident.Node, boot ident.Boot) bool {
 		return true
 	}
 	n, isKnown := cluster.Node(id)
-	return isKnown && n.Boot <= boot && !n.Hidden()
+	isGivenUp := n.Hidden() || n.Down && n.Unwanted()
+	return isKnown && n.Boot <= boot && !isGivenUp
 }
 
 // Absence returns for how long a node has been down, as far as this one has seen, and whether it has been so at any time after t.

@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -136,6 +137,41 @@ func TestAQueueExpiresInTimeAlthoughItMoves(t *testing.T) {
 		copies, others := r.holders(q.Group)
 		r.drain(others[0], copies...)
 		r.RunFor(due + 5*time.Second - r.Now())
+		if with, _ := r.holders(q.Group); len(with) > 0 {
+			r.Error("the queue has not expired")
+		}
+	})
+}
+
+// No device can connect without the metadata, although the session's own queue has its majority throughout.
+func TestASessionOutlastsAnOutageOfTheMetadata(t *testing.T) {
+	for seed := range uint64(3) {
+		f := fleet{newRig(t, seed, 8, func(c *Config) { c.AbsentAfter = time.Hour })}
+		voters, others := f.keepQueuesOff()
+		f.takeClients(others...)
+		via := slices.Index(f.nodes, others[0])
+		f.connect(via, "truck").subscribe("t", 1).leave()
+		f.connect(via, "depot", clean).publish("t", "a")
+		f.RunFor(testSessionExpiry - time.Minute)
+		f.crash(voters...)
+		f.RunFor(2 * time.Minute)
+		f.start(voters...)
+		f.RunFor(testSessionExpiry - time.Minute)
+		f.resume(via, "truck").expect("a")
+	}
+}
+
+func TestADeadNodeThatIsDrainedHoldsUpNoExpiry(t *testing.T) {
+	eachSeed(t, 5, func(r *rig) {
+		const expires = 20 * time.Second
+		q := r.do(r.nodes[0], meta.DeclareQueue{VHost: "/", Name: "q", Durable: true, Args: amqp.Table{"x-expires": expires.Milliseconds()}}).Queue
+		r.RunFor(time.Second)
+		copies, others := r.holders(q.Group)
+		r.client(others[0], q).publish("m")
+		others[0].cut = true
+		r.RunFor(5 * time.Second)
+		r.drain(copies[0], others[0])
+		r.RunFor(2 * expires)
 		if with, _ := r.holders(q.Group); len(with) > 0 {
 			r.Error("the queue has not expired")
 		}

@@ -23,4 +23,4 @@ To keep the copies themselves would have delayed every delete, and made drains w
 ## Cost
 
 Up to 2 MiB for each cell.
-The first version also nacked all that was sent to an exclusive queue after its node had died in silence, which an independent check showed at once. No node can answer for such a queue, so those publishes are still passed on, flagged (`TestAPublishToAnExclusiveQueueThatGoesWithItsNodeIsPassedOn`). One that its client had committed just before that death can so be done twice.
+The first version also nacked all that was sent to an exclusive queue after its node had died in silence, which an independent check showed at once. No node can answer for such a queue, so those publishes are still passed on, flagged (`TestAPublishToAnExclusiveQueueThatGoesWithItsNodeIsPassedOn`). One that its client had committed just before that death can so be done twice. The next version asked only whether the node was down, and so failed if it had restarted. Behind a binding a gateway knows only that the queue had one copy, so the exception there also covers a durable queue of one copy whose node seems down.

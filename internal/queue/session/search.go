@@ -62,13 +62,13 @@ func (s *session) knows(n ident.Node) bool {
 	return slices.Contains(s.members, n) || slices.Contains(s.located, n)
 }
 
-// hasLostItsOnlyNode reports whether the queue was last known to have one copy, and that node is down.
+// hasLostItsOnlyNode reports whether the queue was last known to have one copy, whose node is down, or has come back without it.
 func (s *session) hasLostItsOnlyNode() bool {
 	nodes := s.members
 	if len(nodes) == 0 {
 		nodes = s.located
 	}
-	return len(nodes) == 1 && !s.client.mesh.Alive(nodes[0])
+	return len(nodes) == 1 && (s.metNone || !s.client.mesh.Alive(nodes[0]))
 }
 
 func (s *session) watch(n ident.Node) {

@@ -272,7 +272,11 @@ func TestAPublishFollowsARedeclaredQueueThoughALinkIsBroken(t *testing.T) {
 }
 
 func TestAPublishToAnExclusiveQueueThatGoesWithItsNodeIsPassedOn(t *testing.T) {
-	for _, exchange := range []string{"", "work"} {
+	for _, c := range []struct {
+		exchange string
+		restarts bool
+	}{{"", false}, {"work", false}, {"work", true}} {
+		exchange := c.exchange
 		eachSeed(t, 3, func(r *rig) {
 			s, owner := awayWorker{broadcaster: r.broadcaster(r.nodes[0]), away: r.nodes[2]}, r.declarer(r.nodes[2])
 			s.must(func(done func(*amqp.Error)) {
@@ -288,6 +292,11 @@ func TestAPublishToAnExclusiveQueueThatGoesWithItsNodeIsPassedOn(t *testing.T) {
 			s.away.loop.Pause()
 			s.answered = false
 			s.node.loop.Post(func() { s.channel.Publish(amqp.NewMessage(exchange, "q", nil, nil), false, 1) })
+			if c.restarts {
+				r.RunFor(3 * time.Second)
+				r.crash(s.away)
+				r.start(s.away)
+			}
 			for range 30 {
 				r.RunFor(time.Second)
 				if _, err := r.declarer(r.nodes[1]).declare(broker.QueueDeclare{Name: "q", Exclusive: true}); err == nil {

@@ -71,6 +71,9 @@ type RestoreRun struct {
 	Retained map[string]uint64 `cbor:",omitempty"`
 	// Brought is only in a record of MoveFrom. It has a BroughtSum by vhost and key, and needs version.Seventh.
 	Brought map[string]map[string]uint64 `cbor:",omitempty"`
+
+	// releasing is nil, or has in order all queues that it holds, and perhaps others. It spares each EndRestore a pass over the Fills.
+	releasing []ident.Group
 }
 
 // items counts what the record has to say.
@@ -163,6 +166,7 @@ func (rs *restores) OpenRestores() (scopes []string) {
 func cloneRestores(runs []*RestoreRun) (cloned []*RestoreRun) {
 	for _, r := range runs {
 		c := *r
+		c.releasing = nil
 		c.Fills, c.Retained, c.Brought = maps.Clone(r.Fills), maps.Clone(r.Retained), maps.Clone(r.Brought)
 		for vhost, keys := range r.Brought {
 			c.Brought[vhost] = maps.Clone(keys)
@@ -206,7 +210,23 @@ func (r *RestoreRun) put(g ident.Group, f Fill) {
 	if r.Fills == nil {
 		r.Fills = map[ident.Group]Fill{}
 	}
-	r.Fills[g] = f
+	r.Fills[g], r.releasing = f, nil
+}
+
+// nextHeld returns the first of the queues that it holds, up to so many. They are asked for again unless they are released.
+func (r *RestoreRun) nextHeld(most int) (groups []ident.Group) {
+	if r.releasing == nil {
+		r.releasing = r.held()
+	}
+	for len(r.releasing) > 0 && !r.Fills[r.releasing[0]].Holds {
+		r.releasing = r.releasing[1:]
+	}
+	for i := 0; i < len(r.releasing) && len(groups) < most; i++ {
+		if r.Fills[r.releasing[i]].Holds {
+			groups = append(groups, r.releasing[i])
+		}
+	}
+	return groups
 }
 
 func (c BeginRestore) apply(s *State) (Result, *Error) {
@@ -307,7 +327,7 @@ func (c EndRestore) apply(s *State) (Result, *Error) {
 	if c.GivesUp && !run.GivenUp {
 		s.Audit.note(c.By, fmt.Sprintf("backup: give up the restore of %v", run.RestoreScope), nil)
 	}
-	held := run.held()
+	held := run.nextHeld(releasesPerEntry + 1)
 	for _, g := range held[:min(len(held), releasesPerEntry)] {
 		f := run.Fills[g]
 		if f.Holds = false; !c.GivesUp {
@@ -319,6 +339,7 @@ func (c EndRestore) apply(s *State) (Result, *Error) {
 		s.setStill(s.Queues.Record(g), false)
 	}
 	if run.GivenUp, run.Open = c.GivesUp, len(held) > releasesPerEntry; !run.Open {
+		run.releasing = nil
 		s.forgetOldRestores(run)
 	}
 	return Result{Changed: true}, nil

@@ -83,3 +83,20 @@ func TestAQueueThatIsRestoredWithoutItsDelayedExchangeWaitsForTheBindings(t *tes
 		}
 	}
 }
+
+func TestAQueueThatIsEnteredWhileARestoreEndsIsReleasedToo(t *testing.T) {
+	f, fills := newFixture(t, 1), map[ident.Group]Fill{}
+	first := f.declare("first", 1).Group
+	for n := range 2*releasesPerEntry + 1 {
+		fills[f.declare(fmt.Sprint(n), 1).Group] = Fill{Saved: 1}
+	}
+	number := f.ok(BeginRestore{RestoreScope: RestoreScope{Backup: "a"}}).Ticket
+	f.ok(NoteFills{Number: number, Fills: fills})
+	f.ok(EndRestore{Number: number})
+	f.ok(NoteFills{Number: number, Fills: map[ident.Group]Fill{first: {Saved: 1}}})
+	for f.ok(EndRestore{Number: number}).Changed {
+	}
+	if f.stillQueues() > 0 {
+		t.Errorf("%d queues are still", f.stillQueues())
+	}
+}

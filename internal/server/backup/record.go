@@ -118,6 +118,7 @@ func (r *restoring) begin(ctx context.Context) error {
 	for _, t := range where(r.targets, func(t *target) bool { return !t.exists() }) {
 		defines = append(defines, t.digest())
 	}
+	slices.Sort(defines) // The record sorts all of its digests for each command, which is quick if they come in order.
 	for {
 		n := min(len(defines), definesPerCommand)
 		begun, err := r.Cluster.Record(ctx, meta.BeginRestore{RestoreScope: r.scope(), Again: r.Again, Defines: defines[:n]})

@@ -29,4 +29,5 @@ A message with QoS 1 goes to the socket as usual, and gets an advance too. The p
 A full socket is no sign, since a client that returns to a large backlog has one too. The sign is a queue that has grown by 16 MiB over the least that it has had.
 A gateway learned only a queue's length, so the answer to an `Inspect` now has its bytes. That is an entry, and is asked for only while the client is behind and the length changes.
 
-An offline session is not bounded by this, nor is one with over 16 MiB of unread messages with QoS 1 ahead.
+A session with over 16 MiB of unread messages with QoS 1 ahead is not bounded by this. Nor is an offline one, which is meant to keep what it matches, as RabbitMQ's does.
+That includes a persistent session whose stalled client has been closed. An independent check paused a node for 8 s, which ended its connections, and such a queue then grew from 32 to 192 MB. After a pause of 5 s it stayed at 32.

@@ -12,12 +12,13 @@ The connection claimed the client ID first, and checked the session's permission
 
 ## Fix
 
-The claim carries the node's verdict on the permission, and the metadata refuses it before any change. The metadata also knows each holder's user. Another user needs read on the session's queue, and may not be at a limit.
+The claim carries the node's verdict on the permission, and the metadata refuses it before any change. The metadata also knows each holder's user. If the holder may read the session's queue, another user needs that right too. Nor may it be at a limit.
+The first fix protected every holder. An independent check of it found that a user without any right could then lock out a sensor that only publishes, by coming first.
 
 ## Test
 
-`core`: `TestARefusedConnectChangesNothing`.
+`core`: `TestARefusedConnectChangesNothing` and `TestAUserWithoutARightToAClientIDLocksNobodyOut`.
 
 ## Cost
 
-The metadata keeps a user's name for each connection. A device without a right to its queue that moves to a new user is refused until its old connection has ended. It needs cluster version 7.
+The metadata keeps a user's name for each connection. A device without a right to its queue is not protected. It needs cluster version 7.

@@ -13,10 +13,14 @@ A session stored all that it matched, whatever the QoS.
 ## Fix
 
 [The consumer drops the oldest messages with QoS 0](../mqtt-slow-subscribers.md) once its queue has grown by 16 MiB, and counts them.
+An independent check found two faults in the first fix.
+
+- A subscriber that had caught up heard 0 of 100 later messages. The bytes to shed included those that the client held, so a rest stayed. Shedding now ends when the client has caught up, or reads on while its queue is empty.
+- After a pause of its node, the queue grew without a bound again. A fenced consumer waits for its client to answer a ping, which one that reads nothing never does. Shedding now lifts that wait, which is safe since the consumer is exclusive.
 
 ## Test
 
-`core`: `TestASubscriberThatCannotKeepUpLosesOnlyItsOldestMessagesWithQoS0`. `TestASubscriberLosesNothingOfTheBacklogThatItFinds` guards the other side.
+`core`: `TestASubscriberThatCannotKeepUpLosesOnlyItsOldestMessagesWithQoS0`. `TestASubscriberLosesNothingOfTheBacklogThatItFinds` guards the other side. `TestASubscriberThatHasCaughtUpLosesNothingMore` and `TestAStalledSubscriberStaysBoundedAfterItsNodeHasPaused` cover the two faults.
 
 ## Cost
 

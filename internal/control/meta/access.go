@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/rows"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/mqtt"
 )
 
@@ -37,10 +38,11 @@ type TopicPermission struct {
 	Write, Read           string
 }
 
-// Compile returns the keys that one client may use. The client ID is empty but over MQTT, where a name is spelled as it is in the key of a topic.
-func (p TopicPermission) Compile(patterns *auth.Cache, clientID string) (*auth.Permission, error) {
-	names := auth.Names{User: p.User, VHost: p.VHost}
-	if clientID != "" {
+// Compile returns the keys that one client may use. The client ID is empty but over MQTT, where
+// from version.Seventh on a name is spelled as it is in the key of a topic.
+func (p TopicPermission) Compile(patterns *auth.Cache, clientID string, active version.Number) (*auth.Permission, error) {
+	names := auth.Names{User: p.User, VHost: p.VHost, ClientID: clientID}
+	if clientID != "" && active >= version.Seventh {
 		names = auth.Names{User: mqtt.KeyOf(p.User), VHost: mqtt.KeyOf(p.VHost), ClientID: mqtt.KeyOf(clientID)}
 	}
 	return patterns.TopicPermission(p.Write, p.Read, names)

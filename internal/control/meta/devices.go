@@ -52,6 +52,8 @@ type Presence struct {
 	Will        amqp.Message `cbor:",omitempty"`
 	RetainsWill bool         `cbor:",omitempty"`
 	Author      Author       `cbor:",omitempty"`
+	// OwnsItsID says that its user may read the queue of a session with its client ID. It needs version.Seventh.
+	OwnsItsID bool `cbor:",omitempty"`
 }
 
 // Author is the user of a connection. Before version.Seventh it is zero for one without a will, and for the holder of a token.
@@ -84,9 +86,8 @@ type AttachDevice struct {
 	// Yields has it change nothing, and answer with the Holder, unless that is Displaces or its run is out of reach.
 	Yields    bool  `cbor:",omitempty"`
 	Displaces Owner `cbor:",omitzero"`
-	// MayNotUseSession refuses it if there is such a queue, and OnlyFromItsUser if another user's connection holds the client ID.
+	// MayNotUseSession refuses it if there is such a queue. It is also refused if the holder is another user's, and only that one OwnsItsID.
 	MayNotUseSession bool `cbor:",omitempty"`
-	OnlyFromItsUser  bool `cbor:",omitempty"`
 }
 
 // Attachment is what a new connection finds.
@@ -200,14 +201,28 @@ func newDeviceTable() deviceTable {
 	return deviceTable{runs: map[Run]*deviceRun{}, holders: map[Name]Owner{}, due: map[Owner]dueWill{}, dueBy: map[Name][]Owner{}, sentBy: map[Run]map[Owner]bool{}, discarded: map[ident.Group]bool{}}
 }
 
+const (
+	retainsWillFlag = 1 << iota
+	ownsItsIDFlag
+)
+
 func (p *Presence) encode() []byte {
-	b := wire.Bool(wire.Bytes(wire.Bytes(nil, p.Client.VHost), p.Client.Name), p.RetainsWill)
+	var flags byte
+	if p.RetainsWill {
+		flags |= retainsWillFlag
+	}
+	if p.OwnsItsID {
+		flags |= ownsItsIDFlag
+	}
+	b := append(wire.Bytes(wire.Bytes(nil, p.Client.VHost), p.Client.Name), flags)
 	return append(wire.Uint(wire.Bytes(b, p.Author.Name), p.Author.Serial), p.Will...)
 }
 
 func decodePresence(b []byte) (p Presence) {
 	r := wire.NewReader(b)
-	p.Client, p.RetainsWill = Name{string(r.Bytes()), string(r.Bytes())}, r.Bool()
+	p.Client = Name{string(r.Bytes()), string(r.Bytes())}
+	flags := r.Byte()
+	p.RetainsWill, p.OwnsItsID = flags&retainsWillFlag != 0, flags&ownsItsIDFlag != 0
 	p.Author = Author{string(r.Bytes()), r.Uint()}
 	if r.Len() > 0 {
 		p.Will = slices.Clone(r.Take(r.Len()))
@@ -385,7 +400,7 @@ func (c AttachDevice) apply(s *State) (Result, *Error) {
 	switch {
 	case hasSession && c.MayNotUseSession:
 		return Result{}, Errorf(Refused, "access to queue '%s' in vhost '%s' refused for user '%s'", c.SessionQueue, c.Client.VHost, c.Author.Name)
-	case isAnothers && c.OnlyFromItsUser:
+	case isAnothers && t.presenceOf(holder).OwnsItsID && !c.OwnsItsID:
 		return Result{}, Errorf(Refused, "another user's connection has the client ID '%s', and user '%s' may not read the queue of its session", c.Client.Name, c.Author.Name)
 	case c.OnlyReplaces && (!isHeld || isAnothers):
 		return Result{}, nil
@@ -450,7 +465,7 @@ func (c DisarmWill) apply(s *State) (Result, *Error) {
 	armed := t.presenceOf(c.Owner)
 	disarmed, v := Presence{Client: armed.Client}, s.VHosts.vhosts[armed.Client.VHost]
 	if s.Upgrade.Active >= version.Seventh {
-		disarmed.Author = armed.Author
+		disarmed.Author, disarmed.OwnsItsID = armed.Author, armed.OwnsItsID
 	}
 	s.VHosts.weigh(v, armed.weight(), -1)
 	s.VHosts.weigh(v, disarmed.weight(), +1)

@@ -32,7 +32,7 @@ func (s *State) Judged(c ClaimWill, patterns *auth.Cache) ClaimWill {
 		compiled, _ := patterns.Permission("", p.Write, "") // Nil allows nothing.
 		return compiled
 	}, func(p TopicPermission) *auth.Permission {
-		compiled, _ := p.Compile(patterns, w.Client.Name)
+		compiled, _ := p.Compile(patterns, w.Client.Name, s.Upgrade.Active)
 		return compiled
 	})
 	c.Verdict = &Verdict{IsAllowed: isAllowed, AccessVersion: access.Version}

@@ -30,8 +30,9 @@ type shedder struct {
 	// These are about the queue, as the looks have found it.
 	lastReady   int
 	lowestBytes int64
-	// lastPassed is the channel's first unpassed tag at the last look.
+	// lastPassed is the channel's first unpassed tag at the last look. hasStalled says that it had been so at the look before.
 	lastPassed uint64
+	hasStalled bool
 }
 
 // ShedIfBehind has a consumer watched until its client has caught up. It is cheap to repeat.
@@ -48,9 +49,17 @@ func (ch *Channel) ShedIfBehind(consumerTag string, mayBeLost func(Delivery) boo
 	}
 }
 
+// firstUnpassed is zero if all has been written.
+func (s *shedder) firstUnpassed() (tag uint64) {
+	if l := &s.con.ch.ledger; l.passedBefore < l.entries.Len() {
+		return l.entries.At(l.passedBefore).tag
+	}
+	return 0
+}
+
 func (s *shedder) isBehind() bool {
 	ch := s.con.ch
-	isFull := ch.ledger.passedBefore < ch.ledger.entries.Len() || ch.ledger.prefetched >= s.con.prefetch
+	isFull := s.firstUnpassed() != 0 || ch.ledger.prefetched >= s.con.prefetch
 	return isFull && !ch.hasEnded() && ch.consumers.has(s.con)
 }
 
@@ -63,6 +72,11 @@ func (s *shedder) look() {
 	lookAgain := func(pause time.Duration) { s.isAsking, s.timer = false, b.node.Loop.After(pause, s.look) }
 	s.isAsking = true
 	q.Stats(func(counted queue.Stats, err error) {
+		hasRead := s.lastPassed != s.firstUnpassed()
+		s.hasStalled, s.lastPassed = !hasRead && s.lastPassed != 0, s.firstUnpassed()
+		if err == nil && counted.Ready == 0 && hasRead { // What is left to shed was never there: the queue's size includes what the client holds.
+			s.con.session.StopShedding()
+		}
 		if err != nil || counted.Ready == 0 || counted.Ready == s.lastReady && !s.isShortOfRoom() {
 			lookAgain(lagPauseMax)
 			return
@@ -85,15 +99,12 @@ func (s *shedder) isShortOfRoom() bool {
 func (s *shedder) shedAbove(queueBytes int64) {
 	con, ch := s.con, s.con.ch
 	var unpassed []session.Delivery
-	var firstTag uint64
-	for i := ch.ledger.entries.Len() - 1; i >= ch.ledger.passedBefore; i-- {
-		e := ch.ledger.entries.At(i)
-		unpassed, firstTag = append(unpassed, e.delivery), e.tag
+	for i := ch.ledger.passedBefore; i < ch.ledger.entries.Len(); i++ {
+		unpassed = append(unpassed, ch.ledger.entries.At(i).delivery)
 	}
-	hasStalled := firstTag != 0 && firstTag == s.lastPassed
-	s.lowestBytes, s.lastPassed = min(s.lowestBytes, queueBytes), firstTag
+	s.lowestBytes = min(s.lowestBytes, queueBytes)
 	keptBytes := s.lowestBytes + min(lagBytesMax, ch.conn.tenants.VHost.BytesMax()/lagShare)
-	if hasStalled && s.isShortOfRoom() {
+	if s.hasStalled && s.isShortOfRoom() {
 		keptBytes = 0
 	}
 	if queueBytes <= keptBytes {
@@ -109,6 +120,10 @@ func (s *shedder) shedAbove(queueBytes int64) {
 // drop reports whether it has taken a delivery that has just come. It may be called on nil.
 func (s *shedder) drop(d session.Delivery) (isDropped bool) {
 	if s == nil || !s.con.session.IsShedding() {
+		return false
+	}
+	if !s.isBehind() {
+		s.con.session.StopShedding()
 		return false
 	}
 	shown := asDelivered(s.con.queue, d.Payload, d.Attempts, d.Counting)

@@ -40,7 +40,7 @@ func (b *Broker) topicPermissionsOf(user, vhost, clientID string) map[string]*au
 	}
 	topics = make(map[string]*auth.Permission)
 	for _, p := range permissions {
-		keys, err := p.Compile(b.patterns(), clientID)
+		keys, err := p.Compile(b.patterns(), clientID, b.version())
 		topics[p.Exchange] = b.orNothing(keys, err, user, vhost)
 	}
 	if !isOwn {

@@ -57,7 +57,7 @@ func (c *Conn) attachment(hello *mqtt.Connect) meta.AttachDevice {
 	}
 	if cmd.Yields {
 		cmd.MayNotUseSession = hello.IsClean && !mayDelete || !hello.IsClean && !mayRead
-		cmd.OnlyFromItsUser = !mayRead && c.broker.MayUseQueue(auth.Read, mqtt.QueueName(c.client.Name, 0)) != nil
+		cmd.OwnsItsID = mayRead || c.broker.MayUseQueue(auth.Read, mqtt.QueueName(c.client.Name, 0)) == nil
 	}
 	return cmd
 }

@@ -9,7 +9,8 @@ import "github.com/drover-mq/drover/internal/queue"
 // advanceBytesMax bounds what such a consumer holds beyond its window.
 const advanceBytesMax = 2 * queue.WideWindowBytes
 
-// Shed asks the queue for so many bytes, of which the caller will drop what it may. unpassed are the consumer's deliveries that have yet to be passed.
+// Shed is for an exclusive consumer. It asks the queue for so many bytes, of which the caller will drop what it may.
+// unpassed are the consumer's deliveries that have yet to be passed.
 func (c *Consumer) Shed(bytes int64, unpassed []Delivery) {
 	var unpassedBytes uint64
 	for _, d := range unpassed {
@@ -18,7 +19,11 @@ func (c *Consumer) Shed(bytes int64, unpassed []Delivery) {
 		}
 	}
 	w := &c.window
-	w.sheddingBytes = bytes
+	w.sheddingBytes, w.isShedding = bytes, true
+	if c.suspended && c.answer == nil { // A client that reads nothing answers no ping. No other can be led past these messages.
+		c.suspended = false
+		c.SetPrefetch(c.options.Prefetch, nil)
+	}
 	c.advance(unpassedBytes - min(w.advancedBytes, unpassedBytes))
 }
 
@@ -30,7 +35,13 @@ func (c *Consumer) advance(bytes uint64) {
 }
 
 // IsShedding reports whether each delivery that comes needs a call of Drop or Spare.
-func (c *Consumer) IsShedding() bool { return c.window.sheddingBytes > 0 || c.window.advancedBytes > 0 }
+func (c *Consumer) IsShedding() bool {
+	w := &c.window
+	return w.isShedding && (w.sheddingBytes > 0 || w.advancedBytes > 0)
+}
+
+// StopShedding lets all later deliveries through.
+func (c *Consumer) StopShedding() { c.window.isShedding = false }
 
 // Drop acknowledges a delivery that is not written, in place of Passed.
 func (d Delivery) Drop() {

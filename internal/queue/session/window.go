@@ -19,6 +19,7 @@ type window struct {
 	sinceWatched uint64
 	isFast       bool
 	// sheddingBytes has yet to be shed, and advancedBytes has been given back before it was written: see shed.go.
+	isShedding    bool
 	sheddingBytes int64
 	advancedBytes uint64
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/traffic"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/mqtt"
 	"github.com/drover-mq/drover/test/known"
@@ -149,4 +150,25 @@ func TestASubscriptionEndsWithThePermissionForIt(t *testing.T) {
 		f.connect(0, "centre").publish("plans", "secret")
 		g.expect()
 	})
+}
+
+func TestAUserWithoutARightToAClientIDLocksNobodyOut(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		f.addDevice("old")
+		f.addDevice("new")
+		former := f.connect(1, "sensor", as("old"))
+		f.connect(2, "sensor", as("new"))
+		former.expectClosed("another connection")
+	})
+}
+
+func TestAWillThatIsAcceptedBeforeTheFinalizeIsSent(t *testing.T) {
+	t.Parallel()
+	f := fleet{newRig(t, 1, 3, func(c *Config) { c.Versions = version.Range{Oldest: version.Second, Newest: version.Sixth} })}
+	f.takeClients(f.nodes...)
+	f.limitTopics("truck.7", mqtt.Exchange, `^fleet\.{username}$`)
+	watcher := f.connect(0, "watcher").subscribe("fleet/#", 1)
+	f.dial(1, "a", as("truck.7"), withWill("fleet/truck.7", "not yet")).expectClosed("ACCESS_REFUSED")
+	f.connect(1, "a", as("truck.7"), withWill("fleet/truck/7", "gone")).Drop()
+	watcher.expect("gone")
 }

@@ -221,3 +221,58 @@ func TestALargeMessageIsRetainedAndALargerOneWithQoS0IsPassedOn(t *testing.T) {
 	gateway.Publish("devices", 1, true, large+"x")
 	gateway.expectClosed("a retained message has")
 }
+
+func TestASubscriberThatHasCaughtUpLosesNothingMore(t *testing.T) {
+	t.Parallel()
+	f := fleet{newRig(t, 1, 3)}
+	f.takeClients(f.nodes...)
+	viewer, camera := f.connect(0, "viewer").subscribe("frames", 1).subscribe("alarms", 0), f.connect(1, "camera")
+	viewer.Acks = false
+	viewer.SetStalled(true)
+	camera.publish("frames", slices.Repeat([]string{"small"}, 130)...)
+	f.RunFor(3 * time.Second)
+	for range 700 {
+		camera.publish("frames", strings.Repeat("x", 64<<10))
+		f.RunFor(10 * time.Millisecond)
+	}
+	f.RunFor(3 * time.Second)
+	viewer.Acks = true
+	for _, m := range viewer.Messages {
+		viewer.Ack(m)
+	}
+	viewer.SetStalled(false)
+	f.RunFor(5 * time.Second)
+	viewer.Messages = nil
+	camera.publish("alarms", "fire")
+	viewer.expect("fire~")
+}
+
+func TestAStalledSubscriberStaysBoundedAfterItsNodeHasPaused(t *testing.T) {
+	t.Parallel()
+	f := fleet{newRig(t, 1, 5)}
+	f.takeClients(f.nodes...)
+	n, name := f.nodes[0], meta.DeclareQueue{VHost: "/", Name: mqtt.QueueName("viewer", 1)}
+	f.connect(0, "viewer").subscribe("frames", 0).leave()
+	_, others := f.holders(f.do(n, name).Queue.Group)
+	home := others[len(others)-1]
+	viewer, camera := f.resume(slices.Index(f.nodes, home), "viewer"), f.connect(0, "camera")
+	viewer.IsOutOfReach, viewer.OnMessage = true, func(devicetest.Message) {}
+	viewer.SetStalled(true)
+	film := func(frames int) {
+		for range frames {
+			camera.publish("frames", strings.Repeat("x", 64<<10))
+			f.RunFor(10 * time.Millisecond)
+		}
+	}
+	film(100)
+	home.loop.Pause()
+	f.RunFor(6 * time.Second)
+	home.loop.Resume()
+	f.RunFor(3 * time.Second)
+	film(900)
+	f.RunFor(5 * time.Second)
+	list := call(f.rig, n, func(done func(*meta.QueueList, error)) { n.Feed.Queues(meta.QueueQuery{}, done) })
+	if stored := list.Queues[0].Stats.Bytes; stored > 24<<20 || viewer.IsClosed {
+		f.Fatalf("the session stores %d MiB, and its client's error is %v", stored>>20, viewer.Err)
+	}
+}

@@ -65,6 +65,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [restore-loses-keys-in-silence](restore-loses-keys-in-silence.md) | A restore could give messages to a queue that lacked the policy for their keys |
 | [migrate-ends-too-soon](migrate-ends-too-soon.md) | `migrate` exited with 0 beside RabbitMQ's delayed exchanges, and after a late limit on the way back |
 | [new-words-split-the-metadata](new-words-split-the-metadata.md) | An error's new words made the metadata's copies differ in a mixed cluster |
+| [sick-link-loses-its-warning](sick-link-loses-its-warning.md) | A node with a capped link lost its warning when it came back from being down |
 | [bad-input-is-misread](bad-input-is-misread.md) | A limit of `null` was imported as 0, and keys in other forms got a misleading error |
 | [recovery-of-many-queues](recovery-of-many-queues.md) | `recover` took the last node past its memory limit, and counted only 10,000 stopped queues |
 | [drain-hangs-after-a-recovery](drain-hangs-after-a-recovery.md) | After `recover --metadata`, the drain of the dead nodes never ended |

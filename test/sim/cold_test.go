@@ -121,6 +121,7 @@ func TestDamageOnEveryCopyLosesNothing(t *testing.T) {
 	stage(t, 3, 3, 3, func(s scene) {
 		s.fill(backlogBytes)
 		for i, n := range s.nodes {
+			n.identity.rotten = true // A body that lies across two files is whole on only one disk until the repair.
 			names, _ := n.disk.List(cold.Directory)
 			for _, name := range names {
 				var group, replica, number int

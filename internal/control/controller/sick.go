@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/health"
@@ -57,6 +58,7 @@ func (r *roster) diagnose(n *node) (verdict.Part, health.Code, string) {
 func (r *roster) hasUnreportedSlowLinks(n *node) bool {
 	since, now := r.mesh.SickSince(n.ID), r.loop.Now()
 	stillSpeaks := now-r.mesh.HeardAt(n.ID) < sickFlagLasts && !r.mesh.Refuses(n.ID)
-	isReported := n.sickPart() == verdict.Links && !n.Down
+	// A node's warnings are dropped when it goes down, and it may be back long before its next report.
+	isReported := n.sickPart() == verdict.Links && !n.Down && slices.ContainsFunc(n.warnings, func(w health.Warning) bool { return w.Code == health.LinksSlow })
 	return since != 0 && !isReported && stillSpeaks && !r.mesh.Sickness.NetworkIsSlow() && now-max(since, r.began) >= sickFlagSettles
 }

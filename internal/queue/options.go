@@ -66,7 +66,9 @@ const (
 	OutlivesTTL
 	// wasToBeKept says that the Reason of a restored dead letter is one that MustBeKept.
 	wasToBeKept
-	_
+	// InExchange marks a Publish with IsResult that the queue has refused before. It refuses it again if that has made a dead letter.
+	// A queue ignores it before version.Seventh.
+	InExchange
 	// KeepIfStranded marks a Publish, a Forward or a Vet of a message that goes to the quarantine if it is Stranded.
 	KeepIfStranded
 	// HasAddressBook marks a Commit whose Transaction has a Book, and a short Address.

@@ -43,6 +43,9 @@ func (q *Queue) publish(c *Command, at *origin) Code {
 func (q *Queue) add(c *Command, at *origin) Code {
 	q.end.assertIs(Open, "stores a message")
 	e, s, ready := &q.env, &q.settings, &q.store.ready
+	if c.Options&InExchange != 0 && e.isSeventh && s.Overflow == RejectPublishDLX && s.DeadLetter {
+		return Full
+	}
 	// After a Gap, acks are left out, so the queue seems longer than it was.
 	isFull := !q.store.InGap() && c.Options&(IsResult|WasOverLimit) == 0 && q.isFullFor(c)
 	isFull = ready.followRun(c, isFull, q.store.InGap())

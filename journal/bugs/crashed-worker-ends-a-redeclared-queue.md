@@ -13,6 +13,7 @@ A consume and a get waited for the clients that had gone, and a declare did not.
 ## Fix
 
 The declare of an auto-delete queue passes the same barrier, on its own node and at the leader. That replaces the rule which fenced for it. A closed channel whose acks still wait now holds that barrier for all of its auto-delete queues, and not only for those of the acks.
+At first the declare also waited for its own channel, whose close was waiting for the declare. An independent check lost a successor's queue to that in 7 of 8 rounds (`TestADeclareDoesNotWaitForItsOwnChannelsClose`).
 
 ## Test
 

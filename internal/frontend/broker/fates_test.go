@@ -378,3 +378,21 @@ func TestAFailureAfterTheUpgradeKeepsTheJobsFromBeforeIt(t *testing.T) {
 	s.conn.Close(nil)
 	r.wantQuarantineToHave(true)
 }
+
+// slowSocket is that of a client whose unread bytes may hide a hang-up.
+type slowSocket struct{ *app }
+
+func (slowSocket) HasClient() bool     { return true }
+func (slowSocket) Uncover(func()) bool { return true }
+
+func TestADeclareDoesNotWaitForItsOwnChannelsClose(t *testing.T) {
+	a := newRig(t).connect(1)
+	a.Channel = a.conn.OpenChannel(slowSocket{a})
+	a.mustDeclare(QueueDeclare{Name: "q", AutoDelete: true})
+	a.ok(a.consume(Consume{Queue: "q"}))
+	began := a.r.world.Now()
+	a.mustDeclare(QueueDeclare{Name: "q", AutoDelete: true})
+	if took := a.r.world.Now() - began; took > time.Second {
+		t.Errorf("the declare took %v", took)
+	}
+}

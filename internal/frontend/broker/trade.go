@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/frontend/form"
 	"github.com/drover-mq/drover/internal/frontend/publisher"
 	"github.com/drover-mq/drover/internal/queue"
 )
@@ -18,6 +20,8 @@ const (
 	tradeWait = 50 * time.Millisecond
 	// vainWaitsMax is how many such waits in a row show that a session waits for its outcomes.
 	vainWaitsMax = 8
+	// savedNamesMax bounds trader.latestSaved.
+	savedNamesMax = 64
 	// declarePause follows a declare of the quarantine that has failed.
 	declarePause = time.Second
 )
@@ -25,9 +29,53 @@ const (
 // A trader keeps back the outcomes of one session's results that were not stored.
 type trader struct {
 	ch *Channel
-	// held counts those messages, unless the publisher has them again.
-	held      int
-	vainWaits int
+	// held counts those messages, and resent the ones that are on their way to their queues again.
+	held, resent int
+	vainWaits    int
+	// latestSaved has the last publish that was saved meanwhile, for each queue's name. The empty name stands for any queue.
+	latestSaved map[string]uint64
+}
+
+// noteSaved may be called on nil.
+func (t *trader) noteSaved(msg *publisher.Message) {
+	if t == nil || t.held+t.resent == 0 {
+		return
+	}
+	if t.latestSaved == nil {
+		t.latestSaved = map[string]uint64{}
+	}
+	name := soleQueueOf(msg)
+	if len(t.latestSaved) >= savedNamesMax {
+		name = ""
+	}
+	t.latestSaved[name] = max(t.latestSaved[name], msg.Number)
+}
+
+// soleQueueOf is empty unless a message names its only queue.
+func soleQueueOf(msg *publisher.Message) string {
+	if len(msg.Payload.Exchange()) > 0 || msg.Payload.Header().HasField(routing.CC) || msg.Payload.Header().HasField(form.BccHeader) {
+		return ""
+	}
+	return string(msg.Payload.RoutingKey())
+}
+
+// fateOfResent does not confirm a message that a later one may have passed, since confirmed messages are delivered in order. It is stored all the same.
+func (t *trader) fateOfResent(msg *publisher.Message, f publisher.Fate) publisher.Fate {
+	own := soleQueueOf(msg)
+	for name, latest := range t.latestSaved {
+		if latest > msg.Number && (name == own || name == "" || own == "") && f == publisher.Saved {
+			f = publisher.Unsaved
+		}
+	}
+	t.resent--
+	t.tidy()
+	return f
+}
+
+func (t *trader) tidy() {
+	if t.held+t.resent == 0 {
+		t.latestSaved = nil
+	}
 }
 
 // isHolding may be called on nil.
@@ -43,11 +91,16 @@ func mayTrade(msg *publisher.Message, f publisher.Fate) bool {
 
 // answeredByQueues takes the publisher's answer to a message.
 func (ch *Channel) answeredByQueues(msg publisher.Message, f publisher.Fate) {
+	if f == publisher.Saved {
+		ch.trader.noteSaved(&msg)
+	}
 	switch {
 	case msg.InPlaceOf != nil && f == publisher.Saved:
 		ch.answered(*msg.InPlaceOf, publisher.Unroutable)
 	case msg.InPlaceOf != nil:
 		ch.answered(*msg.InPlaceOf, max(f, publisher.Unsaved))
+	case msg.IsTraded:
+		ch.answered(msg, ch.trader.fateOfResent(&msg, f))
 	case mayTrade(&msg, f):
 		if ch.trader == nil {
 			ch.trader = &trader{ch: ch}
@@ -81,12 +134,14 @@ func (t *trader) decide(msg publisher.Message, f publisher.Fate) {
 		t.quarantine(msg)
 		return
 	}
-	msg.Terms.Options |= queue.IsResult | queue.MayRepeat // Later messages may have passed it.
+	msg.Terms.Options |= queue.IsResult | queue.InExchange | queue.MayRepeat
+	t.resent++
 	t.release(func() { ch.publisher.Publish(msg) })
 }
 
 func (t *trader) release(then func()) {
 	t.held--
+	t.tidy()
 	then()
 	t.ch.progressed()
 }

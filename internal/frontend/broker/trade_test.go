@@ -82,3 +82,33 @@ func TestALateAckDoesNotCountForAResultThatWasRefused(t *testing.T) {
 		t.Errorf("%d of 3 jobs are left, or have a result", kept)
 	}
 }
+
+func TestAResultThatALaterOneHasPassedIsStoredButNotConfirmed(t *testing.T) {
+	for later, confirms := range map[string]string{"narrow": "-+", "results": "++"} {
+		w := newJobSession(t, sender{}, nil)
+		admin := w.r.connect(0)
+		admin.fill("narrow", takesOne, "old")
+		w.transfer("", "narrow")
+		w.work("a")
+		w.r.world.RunFor(tradeWait / 5)
+		admin.mustGet("narrow", true)
+		w.transfer("", later)
+		w.r.settle()
+		w.wantConfirms(confirms)
+		if stored := w.r.ready("narrow") + w.r.ready("results"); stored != 2 {
+			t.Errorf("%d results are stored", stored)
+		}
+	}
+}
+
+func TestAResultThatHasBecomeADeadLetterIsNotStoredToo(t *testing.T) {
+	w := newJobSession(t, sender{}, nil)
+	args := deadLetterTo("results", 0)
+	args["x-max-length"], args["x-overflow"] = 1, "reject-publish-dlx"
+	w.r.connect(0).fill("narrow", args, "old")
+	w.transfer("", "narrow")
+	w.wantLeft("a", only(2, 3))
+	w.wantConfirms("-")
+	w.r.wantQueue("narrow", "old")
+	w.r.wantQueue("results", "result")
+}

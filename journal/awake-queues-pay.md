@@ -26,7 +26,7 @@ The last three changes were made together, so we do not know what each gains by 
 
 ## What was built
 
-[The manual](../docs/internals/sleeping-queues.md#when-too-many-are-awake) has the three steps. Some points were not obvious.
+[The manual](../docs/internals/sleeping-queues.md#when-too-many-are-awake) has the steps. Some points were not obvious.
 
 - **To wait is not enough.** Queues that got a notice each second were never idle for 5 s, and their rhythm asked for more. So the first step is to board sooner, and the wait only keeps the wakes from outrunning that.
 - **A lease kept a queue awake for 1.5 s after each entry.** It matters only for a delivery that is held or was taken back, so a crowded queue without either does not wait for it.
@@ -38,4 +38,8 @@ The last three changes were made together, so we do not know what each gains by 
 
 A pass over all queues wakes and boards most of them, at about 2,500 a second on those cores. Each notice takes its own pass, since the account of fan-out lets one such notice in at a time. To send a publisher's waiting notices together would divide that cost.
 
-The account cannot bound queues that never board: those with over 4 MiB of backlog each, or on a full disk. A request waits for 5 s at most, so such queues still wake, at about 600 a second, until the alarm.
+Some queues never board: those with over 4 MiB of backlog each, or on a full disk. At first no request waited for more than 5 s, so such queues still woke until the alarm. From 14/8 of the account a publish now waits until its gateway nacks it.
+That bound is so high that all the queues which the catalog admits fit under it, if they are in use and shallow. It was tried only in a simulation.
+A gateway that has guessed the wrong leader first asks without its commands. The seat cannot tell that from a consumer, and wakes after 5 s.
+
+A node that was killed during the notices, and started after them, stayed under 230 MiB. A cluster of v0.7.0 that had raised the alarm recovered as it was rolled: once two nodes ran this release, no alarm was left.

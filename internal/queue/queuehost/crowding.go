@@ -14,11 +14,12 @@ import (
 )
 
 // A node has room for far more queues asleep than awake, and one broadcast can wake them all. So copies pay into an account.
-// As that fills, the vhosts that have their share of it give way in three steps:
+// As that fills, the vhosts that have their share of it give way in steps:
 //
 //	from 7/8 of its bound   their queues go back to sleep as soon as they are idle
 //	from the bound          a broadcast waits before it wakes a queue
 //	from 9/8                so does any other request
+//	from 14/8               the wait of a publish has no end, and its gateway gives up
 //
 // See journal/awake-queues-pay.md.
 
@@ -29,7 +30,7 @@ const (
 	seatBytes, seatStateWeight = 512, 3
 	// crowdedLasts is how long a leader heeds a follower that is crowded.
 	crowdedLasts = time.Second
-	// wakeWaitMax ends a wait for room. The copies may all be in use, or too large for a seat, and the gateway would give up in the end.
+	// wakeWaitMax ends a wait for room, below refusesMessages. The copies may all be in use, or too large for a seat, and the gateway would give up in the end.
 	wakeWaitMax = 5 * time.Second
 )
 
@@ -37,9 +38,10 @@ const (
 type crowding int64
 
 const (
-	hurriesSleep crowding = 7 + iota
-	holdsBroadcasts
-	holdsAll
+	hurriesSleep    crowding = 7
+	holdsBroadcasts crowding = 8
+	holdsAll        crowding = 9
+	refusesMessages crowding = 14
 )
 
 // A crowd is what a host knows of the copies' memory beyond its account.
@@ -117,9 +119,15 @@ func (s *Shelf) refundSeats() {
 // A waitingRoom has the seats that gateways have asked for, and that wait for memory. It keeps none of their commands:
 // the woken queue greets each gateway, which then sends them again.
 type waitingRoom struct {
-	line   []waitingSeat
-	askers map[ident.Group][]asker
-	timer  *loop.Timer
+	line    []waitingSeat
+	byQueue map[ident.Group]*waiters
+	timer   *loop.Timer
+}
+
+type waiters struct {
+	askers []asker
+	// onlyPublish is false once a command may be one that frees memory, such as a consumer's.
+	onlyPublish bool
 }
 
 type waitingSeat struct {
@@ -133,47 +141,57 @@ func (s *Shelf) defersWake(who asker, g ident.Group, seat int, commands wire.Rea
 	if !h.IsCrowded() {
 		return false
 	}
-	level, askers := holdsAll, w.askers[g]
-	if commands.Len() == 0 && askers != nil || onlyBroadcasts(commands) { // A gateway that waits asks again, without its commands.
+	level, waiting := holdsAll, w.byQueue[g]
+	isRepeat := commands.Len() == 0 && waiting != nil // A gateway that waits asks again, without its commands.
+	if isRepeat || hasOnly(commands, func(c *queue.Command) bool { return c.Options&queue.IsBroadcast != 0 }) {
 		level = holdsBroadcasts
 	}
 	if !h.crowds(h.memory.copies.vhosts[s.seats.SeatVHost(seat)], level) {
 		return false
 	}
-	if askers == nil {
-		w.line = append(w.line, waitingSeat{g, who.at})
+	if waiting == nil {
+		waiting = &waiters{onlyPublish: true}
+		w.line, w.byQueue[g] = append(w.line, waitingSeat{g, who.at}), waiting
 	}
-	w.askers[g] = append(slices.DeleteFunc(askers, func(a asker) bool { return a.gateway == who.gateway }), who)
+	isFromIt := func(a asker) bool { return a.gateway == who.gateway }
+	publishes := isRepeat && slices.ContainsFunc(waiting.askers, isFromIt) || hasOnly(commands, func(c *queue.Command) bool { return c.Verb.AddsMessage() })
+	waiting.askers, waiting.onlyPublish = append(slices.DeleteFunc(waiting.askers, isFromIt), who), waiting.onlyPublish && publishes
 	if !w.timer.Pending() {
 		w.timer = h.loop.After(wakePauses[wakesAtOnce], h.admitWaiting)
 	}
 	return true
 }
 
-func onlyBroadcasts(commands wire.Reader) bool {
+// hasOnly reports whether there are commands, and all pass a test.
+func hasOnly(commands wire.Reader, passes func(*queue.Command) bool) bool {
 	var c queue.Command
-	for commands.Len() > 0 && commands.Err() == nil {
-		if c.Read(&commands); c.Options&queue.IsBroadcast == 0 {
-			return false
-		}
+	allPass := commands.Len() > 0
+	for allPass && commands.Len() > 0 {
+		c.Read(&commands)
+		allPass = commands.Err() == nil && passes(&c)
 	}
-	return c.Options&queue.IsBroadcast != 0
+	return allPass
 }
 
 // admitWaiting wakes the first seats in line, if there is room or they have waited for too long.
 func (h *Host) admitWaiting() {
-	w := &h.shelves.waiting
+	w, now := &h.shelves.waiting, h.loop.Now()
 	for left := 2 * wakesInATurn; left > 0 && len(w.line) > 0; left-- {
-		first := w.line[0]
+		first, waiting := w.line[0], w.byQueue[w.line[0].group]
 		s, seat := h.shelves.find(first.group)
-		isAsked := w.askers[first.group] != nil && s != nil && s.lead != nil
-		if isAsked && h.memory.copies.isSpent(h.boundAt(holdsBroadcasts)) && h.loop.Now()-first.since < wakeWaitMax {
+		isAsked := waiting != nil && s != nil && s.lead != nil && now-waiting.askers[len(waiting.askers)-1].at < interestLasts
+		if isAsked && h.memory.copies.isSpent(h.boundAt(holdsBroadcasts)) && now-first.since < wakeWaitMax {
 			break
 		}
-		if w.line = w.line[1:]; isAsked {
+		switch w.line = w.line[1:]; {
+		case !isAsked:
+			delete(w.byQueue, first.group)
+		case waiting.onlyPublish && h.memory.copies.isSpent(h.boundAt(refusesMessages)):
+			w.line = append(w.line, waitingSeat{first.group, now})
+		default:
 			s.seats.WakeSeat(seat)
+			delete(w.byQueue, first.group)
 		}
-		delete(w.askers, first.group)
 	}
 	if len(w.line) > 0 {
 		w.timer = h.loop.After(loop.Yielding(h.loop, wakePauses[wakesAtOnce]), h.admitWaiting)
@@ -182,7 +200,10 @@ func (h *Host) admitWaiting() {
 
 // take returns the gateways that wait for a queue which wakes.
 func (w *waitingRoom) take(g ident.Group) []asker {
-	askers := w.askers[g]
-	delete(w.askers, g)
-	return askers
+	waiting := w.byQueue[g]
+	if waiting == nil {
+		return nil
+	}
+	delete(w.byQueue, g)
+	return waiting.askers
 }

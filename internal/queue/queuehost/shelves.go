@@ -23,7 +23,7 @@ type shelves struct {
 
 func newShelves(l loop.Loop, o *Options) shelves {
 	all := sweep.NewSet(l, func(s *Shelf) *sweep.Slot { return &s.slot })
-	return shelves{byID: make(map[ident.Group]*Shelf), all: all, seatOf: o.SeatOf, waker: waker{loop: l}, waiting: waitingRoom{askers: map[ident.Group][]asker{}}}
+	return shelves{byID: make(map[ident.Group]*Shelf), all: all, seatOf: o.SeatOf, waker: waker{loop: l}, waiting: waitingRoom{byQueue: map[ident.Group]*waiters{}}}
 }
 
 func (all *shelves) add(s *Shelf) {

@@ -62,6 +62,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [console-misleads-in-four-places](console-misleads-in-four-places.md) | The console denied drops, forgot a good login, and made two poor comparisons |
 | [restore-loses-keys-in-silence](restore-loses-keys-in-silence.md) | A restore could give messages to a queue that lacked the policy for their keys |
 | [migrate-ends-too-soon](migrate-ends-too-soon.md) | `migrate` exited with 0 beside RabbitMQ's delayed exchanges, and after a late limit on the way back |
 | [new-words-split-the-metadata](new-words-split-the-metadata.md) | An error's new words made the metadata's copies differ in a mixed cluster |

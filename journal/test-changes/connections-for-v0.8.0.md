@@ -6,3 +6,7 @@
 | `interop`: `TestCountsOfAcksAndRedeliveriesOutliveADrainAndKills` | After all nodes are killed it asks only the queue, and no longer its vhost and the overview. It still asks all three after the drain. | Those two are [now the gateways' counts](../bugs/overview-counts-copies.md), which a restart clears, as in RabbitMQ. The manual promised it only of queues. |
 | `rabbit`: `TestOnlyRedeliveriesThatAreAcknowledgedShrinkAQueue` | Its two cases are now in `controller`'s `TestGrowthIsTheChangeInDepthHoweverMessagesLeave`. | The formula that it tested is gone. |
 | `cli`: `TestARollPassesAPendingFinalize…` | It plays versions 6 and 7, and not 5 and 6. | Version 5 is no longer served. |
+
+## `figures.js` of the console
+
+It required the words "at least 0" for a count of blocked keys that is only a bound. Those words were reported as a fault, so it now requires "not known yet".

@@ -3,7 +3,7 @@
 
 const assert = require("node:assert/strict");
 const amqp = require("amqplib");
-const { api, click, dialog, open, page, picture, play, row, see, submit, visit } = require("./browser.js");
+const { admin, api, click, dialog, logIn, open, page, picture, play, row, see, submit, visit } = require("./browser.js");
 
 const connect = (name) => amqp.connect(process.env.AMQP_URL, { clientProperties: { connection_name: name } });
 
@@ -19,6 +19,10 @@ async function missingMessagesAreFound() {
   await see(/^7$/, row("maxlen"));
   await see("label-printer", row("rejected"));
   await picture("drops");
+  await page.getByLabel("Search drops").fill("no such key");
+  await see(/Nothing that was counted matches "no such key" since/);
+  await page.getByLabel("Search drops").fill("parcles");
+  await see(/^12$/, row("unroutable"));
 
   await visit("Queues");
   await page.getByLabel("Search Queues").fill("pARC");
@@ -31,6 +35,23 @@ async function missingMessagesAreFound() {
   assert.doesNotMatch(await page.locator("main").innerText(), /other node|Purge/);
   await picture("deleted-queue");
   await connection.close();
+}
+
+async function aLateRefusalUndoesNoLogin() {
+  await open("queues");
+  await click("Log out");
+  let refused;
+  const refusal = new Promise((resolve) => (refused = resolve));
+  await page.route("**/api/whoami", async (route) => {
+    await page.waitForTimeout(1000);
+    await route.fulfill({ status: 401, json: { error: "not_authorized", reason: "Login failed" } });
+    refused();
+  }, { times: 1 });
+  await logIn(admin.username, "wrong");
+  await logIn(admin.username, decodeURIComponent(admin.password));
+  await refusal;
+  await visit("Exchanges");
+  await see("amq.direct");
 }
 
 async function theLoudClientIsFound() {
@@ -103,6 +124,7 @@ async function aDeadNodeSaysWhenItsRepairStartsAndItsDrainIsKept() {
 
   await api("POST /v1/drain", { nodes: [dead] });
   await see("done", row(dead).filter({ hasText: "drain" }));
+  await see("Worst before");
   const traced = async () => (await page.locator("#progress .trace").evaluateAll((lines) => lines.reduce((n, line) => n + line.points.length, 0)));
   const before = await traced();
   await page.reload();
@@ -113,4 +135,4 @@ async function aDeadNodeSaysWhenItsRepairStartsAndItsDrainIsKept() {
   await picture("drain-record");
 }
 
-play(missingMessagesAreFound, theLoudClientIsFound, formsSayWhereTheyAct, aPolicyThatTiesIsQuestioned, aDeadNodeSaysWhenItsRepairStartsAndItsDrainIsKept);
+play(missingMessagesAreFound, aLateRefusalUndoesNoLogin, theLoudClientIsFound, formsSayWhereTheyAct, aPolicyThatTiesIsQuestioned, aDeadNodeSaysWhenItsRepairStartsAndItsDrainIsKept);

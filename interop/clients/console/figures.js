@@ -21,7 +21,7 @@ async function keysThatTheQueueHasNotReachedAreABound() {
   await send("a", "b", ...Array(100).fill("a"));
   await ch.get("behind");
   await open("queue?name=behind");
-  for (const text of ["at least 0", "0 to 101 messages behind them"]) await see(text, figure("Blocked keys"));
+  for (const text of ["not known yet", "0 to 101 messages behind them"]) await see(text, figure("Blocked keys"));
   await ch.get("behind");
   for (const text of [/^1$/, /^100 messages behind them/]) await see(text, figure("Blocked keys"));
 }

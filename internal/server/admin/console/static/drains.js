@@ -52,10 +52,10 @@ export function drainRecords() {
     drawing.hidden = !d;
     if (!d) return show(rows, h("p.quiet", "None is on record."));
     const choose = (/** @type {number} */ id) => () => { chosen = id; draw(); };
-    show(rows, table(["Began", "Kind", "Nodes", "State", "#Took", "#Copies", "#Size", "#p99 before", "#Worst p99"], all.slice(0, isWhole ? undefined : LISTED_MAX).map((r) => [
+    show(rows, table(["Began", "Kind", "Nodes", "State", "#Took", "#Copies", "#Size", "#Usual p99 before", "#Worst before", "#Worst in it"], all.slice(0, isWhole ? undefined : LISTED_MAX).map((r) => [
       button(r === d ? "link.chosen" : "link", moment(r.began_unix_ms), choose(r.id)), r.kind, nodesOf(r), h(`span.pill.${TONES[r.state]}`, r.state), seconds(r.ms),
       r.copies_left ? `${number(r.copies - r.copies_left)} of ${number(r.copies)}` : number(r.copies), r.bytes < 0 ? "?" : size(r.bytes),
-      r.p99_before_ms ? latency(r.p99_before_ms) : "–", r.worst_p99_ms ? latency(r.worst_p99_ms) : "–",
+      ...[r.p99_before_ms, r.worst_p99_before_ms, r.worst_p99_ms].map((ms) => (ms ? latency(ms) : "–")),
     ])), !isWhole && all.length > LISTED_MAX && button("link", `Show ${count(all.length - LISTED_MAX, "older one")}`, () => { isWhole = true; draw(); }));
     show(title, `The ${d.kind} of ${nodesOf(d)}, from ${moment(d.began_unix_ms)}`, d.partial && h("span.quiet", " (it was under way when this record began)"));
     show(waits, d.waits.filter((w) => w.ms >= WAIT_MIN_MS).toSorted((a, b) => b.ms - a.ms).map((w) => h("div", h("p", h("b", seconds(w.ms)), ` ${w.for}`), h("progress", { max: d.ms, value: w.ms }))));

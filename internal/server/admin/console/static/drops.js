@@ -43,8 +43,8 @@ const unlessZero = (n, tone = "") => (n ? h(`b.toned.${tone}`, number(n)) : "");
 /** @type {(d: Drop) => unknown} */
 const place = (d) => wrapped(h("span.quiet", `${d.kind} `), d.kind === "queue" ? h("a", { href: queueAddress(d) }, spelled(d.name)) : spelled(d.name) || "(default)");
 
-/** @type {(doc: Coverage & {drops: Drop[], waiting?: {vhost: string, name: string, messages_dlx: number}[]}) => unknown[]} */
-export const dropTable = (doc) => [
+/** @type {(doc: Coverage & {drops: Drop[], waiting?: {vhost: string, name: string, messages_dlx: number}[]}, search?: string) => unknown[]} */
+export const dropTable = (doc, search = "") => [
   lacking(doc),
   ...(doc.waiting ?? []).map((q) => h("p.notice.busy", h("a", { href: queueAddress(q) }, h("b", placed(q))),
     ` has ${count(q.messages_dlx, "dead letter")} to pass on. If they stay, their target is full, unavailable or missing.`)),
@@ -54,20 +54,21 @@ export const dropTable = (doc) => [
       unlessZero(d.dropped, "bad"), unlessZero(d.dead_lettered), unlessZero(d.refused), moment(Date.parse(d.first)), moment(Date.parse(d.last)),
       d.routing_key === undefined ? "" : h("code", `"${spelled(d.routing_key)}"`), who(d.client),
     ]))
-    : h("p", "No message was dropped, dead-lettered or refused."),
-  h("p.quiet.footnote", doc.has_more && "These are only the latest: search for a name. ",
+    : h("p", search ? `Nothing that was counted matches "${spelled(search)}"` : "No drop, dead letter or refusal was counted",
+      doc.complete_since && ` since ${moment(Date.parse(doc.complete_since))}`, "."),
+  h("p.quiet.footnote", doc.has_more && "These are only the latest and the largest: search for the others. ",
     doc.complete_since && `The counts are complete since ${moment(Date.parse(doc.complete_since))}, when a node last started, left or forgot old counts.`),
 ];
 
 /** @type {(parent: HTMLElement) => () => Promise<void>} */
 export function dropsPage(parent) {
   const rows = h("div.scroll", h("p.quiet", "Asking the nodes…"));
-  const search = h("input", { type: "search", placeholder: "Search by name", ariaLabel: "Search drops", autocomplete: "off" });
+  const search = h("input", { type: "search", placeholder: "Search by name, key or reason", ariaLabel: "Search drops", autocomplete: "off" });
   let asked = 0, typing = 0;
   async function refresh() {
-    const request = ++asked, vhost = /** @type {HTMLSelectElement} */ ($("vhost")).value;
-    const doc = await api(`GET v1/drops?${new URLSearchParams({ vhost, search: search.value, limit: "50" })}`);
-    if (request === asked) show(rows, dropTable(doc));
+    const request = ++asked, vhost = /** @type {HTMLSelectElement} */ ($("vhost")).value, wanted = search.value;
+    const doc = await api(`GET v1/drops?${new URLSearchParams({ vhost, search: wanted, limit: "50" })}`);
+    if (request === asked) show(rows, dropTable(doc, wanted));
   }
   search.oninput = () => {
     clearTimeout(typing);

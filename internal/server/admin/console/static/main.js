@@ -122,7 +122,8 @@ $("sign-on").onclick = () => signOn.begin().catch(askForLogin);
 $("login").onsubmit = (event) => {
   event.preventDefault();
   login.save($("name").value, $("password").value);
-  enter().catch(askForLogin);
+  $("log-in").disabled = true; // A late refusal would forget the next attempt's login.
+  enter().catch(askForLogin).finally(() => ($("log-in").disabled = false));
 };
 
 const address = new URL(document.URL); // It may be a DROVER_URL.

@@ -110,7 +110,7 @@ function summary(q) {
  * @returns {HTMLElement}
  */
 function blockedKeys({ blocked_keys: keys, behind_keys: behind, behind_keys_at_most: most, lower_bound: isLowerBound }) {
-  if (isLowerBound) return figure("Blocked keys", `at least ${number(keys)}`, `${number(behind)} to ${count(most, "message")} behind them`);
+  if (isLowerBound) return figure("Blocked keys", keys ? `at least ${number(keys)}` : "not known yet", `${number(behind)} to ${count(most, "message")} behind them`);
   return figure("Blocked keys", number(keys), `${count(behind, "message")} behind them`);
 }
 

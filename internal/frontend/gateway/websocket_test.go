@@ -42,7 +42,7 @@ var someFrames = slices.Concat(
 
 func TestAWebSocketsFramesAreOneStream(t *testing.T) {
 	for readBytes := 1; readBytes < 300; readBytes++ {
-		if stream, pongs, err := unframe(someFrames, readBytes); string(stream) != "ab"+string(make([]byte, 200))+"c" || string(pongs) != "ping" || err != nil {
+		if stream, pongs, err := unframe(someFrames, readBytes); string(stream) != "ab"+string(make([]byte, 200))+"c" || string(pongs) != "ping" || err != errFramesClosed {
 			t.Fatalf("reads of %d bytes gave %q, the pongs %q and %v", readBytes, stream, pongs, err)
 		}
 	}

@@ -287,8 +287,12 @@ func (n mqttNode) checkControlFrames(t *testing.T) {
 			want ws.OpCode
 		}{{ws.NewPingFrame([]byte("x")), ws.OpPong}, {ws.NewBinaryFrame([]byte(connect)), ws.OpBinary}, {last, ws.OpClose}} {
 			must(t, ws.WriteFrame(sock, ws.MaskFrame(step.sent)))
-			if got, err := ws.ReadFrame(sock); err != nil || got.Header.OpCode != step.want {
-				t.Fatalf("with %s at the end, a frame of type %d got one of type %d: %v", name, step.sent.Header.OpCode, got.Header.OpCode, err)
+			got, err := ws.ReadHeader(sock)
+			if err == nil {
+				_, err = io.CopyN(io.Discard, sock, got.Length)
+			}
+			if err != nil || got.OpCode != step.want {
+				t.Fatalf("with %s at the end, a frame of type %d got one of type %d: %v", name, step.sent.Header.OpCode, got.OpCode, err)
 			}
 		}
 	}

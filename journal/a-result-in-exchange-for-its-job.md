@@ -35,6 +35,7 @@ None of these was built.
 - **A session that consumes, and also floods a full queue, passes that queue's limit at the rate of its acks.**
 - A later message can pass such a result. Ours at first was `accepted` all the same, and an independent check saw up to 40 of 400 out of order. It is now stored, flagged, and `rejected`, so a client that sends it again has it twice.
 - With `reject-publish-dlx`, the same check found 45 of 50 results both stored and dead-lettered. The queue now refuses the second try, but only under cluster version 7.
+- In a full vhost the result waits for room. If its worker leaves meanwhile, the ack is undone. At first it counted, and that check lost up to 18 of 20 jobs.
 - A worker that announces to a direct exchange without a binding, unsettled and without waiting, fills the quarantine.
 - [A late ack, or a job's second result,](bugs/late-ack-follows-an-unread-rejection.md) is not covered.
 

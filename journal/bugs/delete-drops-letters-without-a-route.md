@@ -12,7 +12,7 @@ A letter without a route never leaves, and the letters behind it are not freed. 
 
 ## Fix
 
-Such a letter waits for a route for a minute, and then goes to the quarantine. It is dropped only if the leader that took the delete found the disks full, and only while the queue has over 1 MiB.
+Such a letter waits for a route for a minute, and then goes to the quarantine. It is dropped only if the leader that took the delete found the disks full, and only while the queue has over 1 MiB. A copy that only lags is no full disk.
 Two other rules failed in the simulator. To wait for ever left closed queues that no client could end. To quarantine the first MiB on full disks freed nothing, since those letters found no room, and held all the rest.
 
 ## Test

@@ -98,8 +98,10 @@ func (ch *Channel) answeredByQueues(msg publisher.Message, f publisher.Fate) {
 	case msg.InPlaceOf != nil && f == publisher.Saved:
 		ch.answered(*msg.InPlaceOf, publisher.Unroutable)
 	case msg.InPlaceOf != nil:
+		msg.InPlaceOf.UndoesAcks = true
 		ch.answered(*msg.InPlaceOf, max(f, publisher.Unsaved))
 	case msg.IsTraded:
+		msg.UndoesAcks = f != publisher.Saved && !msg.FoundAllFull // The latter is a dead letter.
 		ch.answered(msg, ch.trader.fateOfResent(&msg, f))
 	case mayTrade(&msg, f):
 		if ch.trader == nil {
@@ -149,16 +151,23 @@ func (t *trader) release(then func()) {
 // quarantine tries for as long as the client can be told. After that the acks behind the message are undone.
 func (t *trader) quarantine(msg publisher.Message) {
 	ch := t.ch
-	send := func() { ch.publisher.Publish(forQuarantine(msg)) }
+	send := func() {
+		ch.b.node.Warn("moving a message to "+meta.QuarantineQueue, "vhost", ch.conn.vhost, "user", ch.conn.user,
+			"reason", "it has no route, and its session has accepted a job without waiting to hear that")
+		ch.publisher.Publish(forQuarantine(msg))
+	}
+	if q, isCached := ch.b.node.Metadata.Cached(ch.conn.vhost, meta.QuarantineQueue); isCached && !q.HasEnded() {
+		t.release(send)
+		return
+	}
 	ch.b.node.Metadata.Do(meta.DeclareQueue{VHost: ch.conn.vhost, Name: meta.QuarantineQueue, Durable: true}, func(_ meta.Result, err error) {
 		switch {
 		case err == nil:
-			ch.b.node.Warn("moving a message to "+meta.QuarantineQueue, "vhost", ch.conn.vhost, "user", ch.conn.user,
-				"reason", "it has no route, and its session has accepted a job without waiting to hear that")
 			t.release(send)
 		case ch.isHeard():
 			ch.b.node.Loop.After(declarePause, func() { t.quarantine(msg) })
 		default:
+			msg.UndoesAcks = true
 			t.release(func() { ch.answered(msg, publisher.Unroutable) })
 		}
 	})

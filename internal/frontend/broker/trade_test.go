@@ -112,3 +112,19 @@ func TestAResultThatHasBecomeADeadLetterIsNotStoredToo(t *testing.T) {
 	w.r.wantQueue("narrow", "old")
 	w.r.wantQueue("results", "result")
 }
+
+func TestAJobComesAgainIfItsResultFindsNoRoomBeforeItsWorkerLeaves(t *testing.T) {
+	for _, key := range []string{"full", "deleted"} {
+		w := newJobSession(t, sender{}, nil)
+		w.transfer("", key)
+		w.work("a")
+		w.r.world.RunFor(tradeWait / 2)
+		w.r.limitStoredBytes(0)
+		w.r.world.RunFor(5 * time.Second)
+		w.Close(func() {})
+		w.r.world.RunFor(5 * time.Second)
+		if kept := w.r.ready("jobs") + w.r.ready("full") + w.r.quarantined(); kept != 3 || w.confirms[1] {
+			t.Errorf("with %q, %d of 3 jobs are left or have a result, and the outcomes are %v", key, kept, w.confirms)
+		}
+	}
+}

@@ -64,6 +64,8 @@ type Request struct {
 	HidesOutcome, NeedsRoute bool
 	// IsTraded says that it is being stored in exchange for a job: see the broker's trade.go.
 	IsTraded bool
+	// UndoesAcks says that this has failed, so that the acks behind it must not count, whatever its client is told.
+	UndoesAcks bool
 }
 
 // Fate is what became of a message.

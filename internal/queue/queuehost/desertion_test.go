@@ -127,3 +127,17 @@ func TestNeitherAPurgeNorADeleteTakesBackWhatAPausedWorkerHolds(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyADeleteOnFullDisksDropsLettersThatHaveNoRoute(t *testing.T) {
+	for _, isFull := range []bool{false, true} {
+		w, p := newDelayQueue(t, 1), new(publisher)
+		p.send(w.nodes[3], 40, 100<<10)
+		w.RunFor(10 * time.Second)
+		w.noRoom, w.lags = isFull, !isFull
+		w.nodes[3].queue.Seal(session.SealOptions{}, always, func(int, error) {})
+		w.RunFor(routeWait / 2)
+		if left := w.stats().Dead; (left < 40) != isFull {
+			t.Errorf("with full disks: %t, %d of 40 letters are left", isFull, left)
+		}
+	}
+}

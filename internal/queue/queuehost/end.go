@@ -41,7 +41,8 @@ func (m *Machine) mustClose() bool {
 // noteRemoval precedes a Purge or a Seal.
 func (l *leader) noteRemoval() {
 	if disks := l.host.options.Disks; disks != nil && l.lifeState() == queue.Open {
-		l.endedWithoutRoom = disks.Refusal(l.id, l.group.Config(), room.Request{Bytes: entryBytes}) != ""
+		refusal := disks.Refusal(l.id, l.group.Config(), room.Request{Bytes: entryBytes})
+		l.endedWithoutRoom = refusal != "" && refusal != protocol.CopiesLag
 	}
 }
 

@@ -26,6 +26,7 @@ const group ident.Group = 7
 // world is one queue, with real hosts, sessions and meshes on simulated time.
 // Consensus is played by the test, so that it can change leaders at will.
 type world struct {
+	lags bool // the copies' disks have room, and are only behind
 	*virtual.World
 	t          testing.TB
 	net        *memnet.Net
@@ -386,6 +387,9 @@ func (w *world) VHost(Replica) string { return "/" }
 func (w *world) HasSeveralVHosts() bool { return false }
 
 func (w *world) Refusal(_ ident.Group, _ member.Config, r room.Request) string {
+	if w.lags {
+		return protocol.CopiesLag
+	}
 	if w.noRoom || w.onlyFloors && r.Through < room.Full || w.windowBytes > 0 && r.AheadBytes >= w.windowBytes {
 		return "low on disk"
 	}

@@ -24,6 +24,9 @@ The second gave credit in steps. On paper each round could leak one message to t
 So the consumer gives credit in advance only for deliveries that it holds, and they stay charged. It drops while it has bytes to shed or an advance to repay, and the last ones that it drops give no credit.
 A message with QoS 1 goes to the socket as usual, and gets an advance too. The prefetch rises to 8,192, so that 128 of those do not stop it.
 
+I had taken this design for cheap. [Five faults](bugs/stalled-subscriber-fills-the-disk.md) followed, and all came from dropping at the far end of a delivery: by its memory, its window and its pings.
+A queue for each QoS would have had none of them. It is the design to take if sessions are ever stored anew.
+
 ## When
 
 A full socket is no sign, since a client that returns to a large backlog has one too. The sign is a queue that has grown by 16 MiB over the least that it has had.

@@ -12,7 +12,7 @@ The node closed the socket once the kernel had the last bytes. The device's next
 
 ## Fix
 
-The node closes only its own half, and reads on until the client closes or 10 s have passed. A successor cuts that short.
+If a publish has been answered in the last minute, the node closes only its own half, and reads on until the client closes or 10 s have passed. A successor cuts that short.
 
 ## Test
 
@@ -20,4 +20,4 @@ The node closes only its own half, and reads on until the client closes or 10 s 
 
 ## Cost
 
-A client that ignores the close keeps its socket for 10 s, and a drain waits for that.
+Such a client that ignores the close keeps its socket for 10 s, and a drain or a stop waits for that. At first this held for all clients, so one idle device made every stop take 10 s.

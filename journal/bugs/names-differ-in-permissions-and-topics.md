@@ -14,10 +14,11 @@ A name was filled into a pattern as it is, while a topic's dots and slashes chan
 
 Names are spelled as in a topic, before the check for wildcards. Permissions and policies also know a clean session by RabbitMQ's names. A message remembers the client ID.
 The new spelling waits for cluster version 7. At first only the metadata's check of a will did, and an independent check found that a will was then accepted and dropped between the roll and the finalize.
+The finalize also changes the spelling for open connections. A will that one has left under the former spelling is then refused, and counted, as its publishes are.
 
 ## Test
 
-`core`: `TestANameMeansTheSameInAPermissionAsInATopic`, `TestAWillThatIsAcceptedBeforeTheFinalizeIsSent`, `TestACleanSessionGoesByRabbitMQsName` and `TestADeadLetterKeepsItsPublishersClientID`. `interop`: the scene `tight`.
+`core`: `TestANameMeansTheSameInAPermissionAsInATopic`, `TestAWillThatIsAcceptedBeforeTheFinalizeIsSent`, `TestTheFinalizeRespellsThePermissionsOfOpenConnections`, `TestACleanSessionGoesByRabbitMQsName` and `TestADeadLetterKeepsItsPublishersClientID`. `interop`: the scene `tight`.
 
 ## Cost
 

@@ -43,10 +43,20 @@ func (ch *Channel) ShedIfBehind(consumerTag string, mayBeLost func(Delivery) boo
 	}
 	if con.shedder == nil {
 		con.shedder = &shedder{con: con, mayBeLost: mayBeLost, lowestBytes: math.MaxInt64}
+		con.shedder.noteIfEmpty()
 	}
 	if s := con.shedder; !s.isAsking && !s.timer.Pending() {
 		s.timer = ch.b.node.Loop.After(lagPauseMin, s.look)
 	}
+}
+
+// noteIfEmpty tells a backlog that the consumer has found from one that grows before the first look.
+func (s *shedder) noteIfEmpty() {
+	s.con.ch.b.node.Handle(s.con.queue).Stats(func(counted queue.Stats, err error) {
+		if err == nil && counted.Ready == 0 {
+			s.lowestBytes = 0
+		}
+	})
 }
 
 // firstUnpassed is zero if all has been written.
@@ -105,12 +115,12 @@ func (s *shedder) shedAbove(queueBytes int64) {
 	s.lowestBytes = min(s.lowestBytes, queueBytes)
 	keptBytes := s.lowestBytes + min(lagBytesMax, ch.conn.tenants.VHost.BytesMax()/lagShare)
 	if s.hasStalled && s.isShortOfRoom() {
-		keptBytes = 0
+		keptBytes = s.lowestBytes
 	}
 	if queueBytes <= keptBytes {
 		return
 	}
-	if con.prefetch < shedPrefetch {
+	if con.prefetch < shedPrefetch && !con.session.IsShortOfMemory() {
 		con.prefetch = shedPrefetch
 		con.session.SetPrefetch(shedPrefetch, nil)
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -46,6 +47,9 @@ type deviceWire struct {
 	isOlder bool
 	// hasClosedFrames says that its WebSocket has been sent a Close frame.
 	hasClosedFrames bool
+	// answeredAt is when a publish was last answered. mayOweAnswers says that the node is closing so soon after it that the client may have yet to read that.
+	answeredAt    time.Duration
+	mayOweAnswers atomic.Bool
 }
 
 // deviceBroker leaves the close of the broker's connection to the device, which may first have packets to carry out.
@@ -83,6 +87,7 @@ func (w *deviceWire) sayClose(err *amqp.Error) {
 	if w.conn.said.advance(saidFirst) {
 		w.Send(mqtt.ConnAck(mqtt.CodeOf(err), false))
 	}
+	w.mayOweAnswers.Store(w.answeredAt != 0 && w.conn.loop.Now()-w.answeredAt < writeTimeout)
 	w.closeFrames()
 	w.conn.push(output{kind: outEnd})
 	if w.device != nil {
@@ -125,6 +130,9 @@ func (w *deviceWire) HoldsPublishes() bool { return w.conn.holdsPublishes() }
 
 // Working implements device.Wire.
 func (w *deviceWire) Working(publishes int) {
+	if publishes < 0 {
+		w.answeredAt = w.conn.loop.Now()
+	}
 	w.conn.unanswered += publishes
 	w.conn.publishing += publishes
 	w.conn.flushLater()

@@ -286,7 +286,7 @@ func (c *conn) writeBatch(b *batch[output]) (open bool) {
 // would get a reset, which destroys the answers that it has yet to read. So it closes the socket itself, or else the connection's timer does.
 func (c *conn) closeAfterWriting() {
 	half, isTCP := c.sock.(interface{ CloseWrite() error })
-	if c.device != nil && isTCP {
+	if c.device != nil && c.device.mayOweAnswers.Load() && isTCP {
 		c.isHalfClosed = half.CloseWrite() == nil
 	}
 	if !c.isHalfClosed {

@@ -178,6 +178,10 @@ func (s *session) unsend() {
 // refunds them once it has charged each to its consumer.
 func (s *session) payToReceive(n int64) bool {
 	paid := s.receiving.pay(n)
+	if !paid && !s.receiving.Waiting() && s.isShedding() {
+		s.receiving.Force(n)
+		return true
+	}
 	if !paid && !s.receiving.Waiting() {
 		s.receiving.await(s.client.receivingGrant(n), s.receivingGranted)
 		s.owed.rewind = true // The request will say that the session is paused.

@@ -22,6 +22,8 @@ type window struct {
 	isShedding    bool
 	sheddingBytes int64
 	advancedBytes uint64
+	// sparedBytes is what it has kept while shedding, less what it has written since.
+	sparedBytes uint64
 }
 
 func (c *Consumer) addCredit(bytes uint64) {

@@ -172,3 +172,21 @@ func TestAWillThatIsAcceptedBeforeTheFinalizeIsSent(t *testing.T) {
 	f.connect(1, "a", as("truck.7"), withWill("fleet/truck/7", "gone")).Drop()
 	watcher.expect("gone")
 }
+
+func TestTheFinalizeRespellsThePermissionsOfOpenConnections(t *testing.T) {
+	t.Parallel()
+	f := fleet{newRig(t, 1, 3, func(c *Config) { c.Versions = version.Range{Oldest: version.Second, Newest: version.Sixth} })}
+	f.limitTopics("truck.7", mqtt.Exchange, `^fleet\.{username}$`)
+	f.stop(f.nodes...)
+	f.flags = nil
+	f.start(f.nodes...)
+	f.takeClients(f.nodes...)
+	f.converge(f.nodes[0])
+	g := f.connect(1, "a", as("truck.7"))
+	g.publish("fleet/truck/7", "before")
+	f.do(f.nodes[0], meta.Finalize{})
+	f.RunFor(10 * time.Second)
+	g.publish("fleet/truck.7", "after")
+	g.Publish("fleet/truck/7", 1, false, "no longer")
+	g.expectClosed("ACCESS_REFUSED")
+}

@@ -131,6 +131,7 @@ func TestASubscriberLosesNothingOfTheBacklogThatItFinds(t *testing.T) {
 	f.connect(0, "viewer").subscribe("frames", 0).leave()
 	const frames = 600
 	f.connect(1, "camera").publish("frames", slices.Repeat([]string{strings.Repeat("x", 64<<10)}, frames)...)
+	f.do(f.nodes[0], meta.SetLimit{Limit: meta.Limit{Tenant: meta.Tenant{VHost: "/"}, Kind: meta.MaxStoredBytes, Value: 1 << 20}})
 	viewer := f.knock(0, "viewer")
 	viewer.SetStalled(true)
 	f.RunFor(10 * time.Second)
@@ -274,5 +275,41 @@ func TestAStalledSubscriberStaysBoundedAfterItsNodeHasPaused(t *testing.T) {
 	list := call(f.rig, n, func(done func(*meta.QueueList, error)) { n.Feed.Queues(meta.QueueQuery{}, done) })
 	if stored := list.Queues[0].Stats.Bytes; stored > 24<<20 || viewer.IsClosed {
 		f.Fatalf("the session stores %d MiB, and its client's error is %v", stored>>20, viewer.Err)
+	}
+}
+
+// stalledViewers has devices that read nothing at a node with little memory for deliveries, and publishes some megabytes to them.
+func stalledViewers(t *testing.T, viewers int, qos byte, frames int) (stored, unacked []int64) {
+	f := fleet{newRig(t, 1, 3, func(c *Config) { c.Plan.Receiving = 8 << 20 })}
+	f.takeClients(f.nodes...)
+	for i := range viewers {
+		g := f.connect(0, fmt.Sprint("viewer", i)).subscribe("frames", qos).subscribe("alarms", 0)
+		g.Acks, g.OnMessage = false, func(devicetest.Message) {}
+		g.SetStalled(true)
+	}
+	camera := f.connect(1, "camera")
+	for range frames {
+		camera.publish("frames", strings.Repeat("x", 8<<10))
+		f.RunFor(2 * time.Millisecond)
+	}
+	f.RunFor(10 * time.Second)
+	n := f.nodes[0]
+	for _, q := range call(f.rig, n, func(done func(*meta.QueueList, error)) { n.Feed.Queues(meta.QueueQuery{}, done) }).Queues {
+		stored, unacked = append(stored, q.Stats.Bytes), append(unacked, int64(q.Stats.Unacked))
+	}
+	return stored, unacked
+}
+
+func TestSheddingTakesLittleMemoryFromOtherConsumers(t *testing.T) {
+	t.Parallel()
+	if _, unacked := stalledViewers(t, 3, 1, 3500); slices.Max(unacked) > 128 {
+		t.Fatalf("the viewers hold %v messages", unacked)
+	}
+}
+
+func TestSheddingNeedsNoMemoryThatStalledSubscribersHold(t *testing.T) {
+	t.Parallel()
+	if stored, _ := stalledViewers(t, 6, 0, 3500); slices.Max(stored) > 22<<20 {
+		t.Fatalf("the sessions store %v bytes", stored)
 	}
 }

@@ -81,6 +81,9 @@ func (w *window) isTheTrouble() bool { return w.own >= worstFactor*lagMax }
 // WatchLag names how far this node's loop and links are behind.
 func (s *Scheduler) WatchLag(lag func() time.Duration) { s.share.window.sample = lag }
 
+// IsStrained reports whether this node serves clients, and has lately lagged so much that moves must yield to them.
+func (s *Scheduler) IsStrained() bool { return s.share.window.isNarrow() && s.isServing() }
+
 // HasRoom reports whether another move may start beside those in flight, which cost so much.
 func (l *Lane) HasRoom(inFlight Cost) bool {
 	w := &l.scheduler.share.window

@@ -33,6 +33,13 @@ func (c *Core) lag() time.Duration {
 	return max(c.loop.Lag(), c.Mesh.Lag())
 }
 
+// checkStrain runs every tidyPeriod.
+func (c *Core) checkStrain() {
+	if c.config.OnStrain != nil && c.Scheduler.IsStrained() {
+		c.config.OnStrain()
+	}
+}
+
 // startPacing has the scheduler follow the operator's settings, and pace moves together with the other nodes.
 func (c *Core) startPacing() {
 	c.Scheduler.Join(pacer.New(c.loop, c.Mesh, c.Scheduler, c.Feed.Cluster))

@@ -25,10 +25,10 @@ type burstWatch struct {
 	calmLeft, rest int
 }
 
-// hasEnded takes what was allocated in one period, and reports whether a burst is over.
-func (w *burstWatch) hasEnded(allocatedBytes uint64) bool {
+// hasEnded takes what was allocated in one period, and reports whether a burst is over. A node that is strained may allocate little, and is not calm.
+func (w *burstWatch) hasEnded(allocatedBytes uint64, isStrained bool) bool {
 	w.rest = max(w.rest-1, 0)
-	if allocatedBytes >= calmBytes {
+	if allocatedBytes >= calmBytes || isStrained {
 		w.busyBytes, w.calmLeft = w.busyBytes+allocatedBytes, calmPeriods+rand.N(calmPeriods)
 		return false
 	}
@@ -39,7 +39,7 @@ func (w *burstWatch) hasEnded(allocatedBytes uint64) bool {
 	return true
 }
 
-func giveBackAfterBursts(ctx context.Context) {
+func giveBackAfterBursts(ctx context.Context, isStrained func() bool) {
 	periods := time.NewTicker(pacePeriod)
 	defer periods.Stop()
 	var watch burstWatch
@@ -50,7 +50,7 @@ func giveBackAfterBursts(ctx context.Context) {
 		case <-periods.C:
 		}
 		before := total
-		if total = readMetric("/gc/heap/allocs:bytes"); watch.hasEnded(total - before) {
+		if total = readMetric("/gc/heap/allocs:bytes"); watch.hasEnded(total-before, isStrained()) {
 			debug.FreeOSMemory()
 		}
 	}

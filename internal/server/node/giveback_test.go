@@ -22,7 +22,7 @@ func TestMemoryIsGivenBackOnceAfterABurst(t *testing.T) {
 		var watch burstWatch
 		times := 0
 		for _, bytes := range c.periods {
-			if watch.hasEnded(bytes) {
+			if watch.hasEnded(bytes, false) {
 				times++
 			}
 		}
@@ -30,4 +30,20 @@ func TestMemoryIsGivenBackOnceAfterABurst(t *testing.T) {
 			t.Errorf("%s: memory was given back %d times", name, times)
 		}
 	}
+}
+
+func TestAStrainedNodeDoesNotCollectToGiveMemoryBack(t *testing.T) {
+	var w burstWatch
+	w.hasEnded(burstBytes, false)
+	for range 10 * calmPeriods {
+		if w.hasEnded(calmBytes/2, true) {
+			t.Fatal("it collects while its clients wait")
+		}
+	}
+	for range 2 * calmPeriods {
+		if w.hasEnded(0, false) {
+			return
+		}
+	}
+	t.Error("it does not once it is calm")
 }

@@ -13,6 +13,7 @@ The node forgot its shortage once one file could be made, and the planner went b
 ## Fix
 
 A node reports that its disk refuses writes although it has room, which needs cluster version 7. The planner then avoids it as it does a node that has stalled a move: for a minute at first, and for up to an hour if that recurs.
+At first it reported only a shortage that its probe had confirmed. Its copies were often gone before that, and one run still copied 1.7 GB. So any refusal counts that is followed by a measurement with plenty of room.
 Only a move can show that the shortage is over, so it is still tried that often.
 
 ## Test

@@ -34,3 +34,14 @@ func TestAHungCatalogKeepsOnlySoManyBatchesInMemory(t *testing.T) {
 		t.Errorf("%d bytes wait for the catalog, which is busy: %v", held, r.log.cataloguer.busy)
 	}
 }
+
+func TestARefusalOnADiskWithRoomIsReportedEvenIfItPassesAtOnce(t *testing.T) {
+	r := newRig(t, 1, Options{})
+	r.log.NoteRefusal()
+	if !r.world.RunUntil(2*tickPeriod, r.log.RefusesWithRoom) || r.log.Shortage() != "" {
+		t.Fatalf("it is not reported, or the shortage is %q", r.log.Shortage())
+	}
+	if r.world.RunFor(4 * tickPeriod); r.log.RefusesWithRoom() {
+		t.Error("it is reported for good")
+	}
+}

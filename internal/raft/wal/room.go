@@ -3,6 +3,7 @@ package wal
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/drover-mq/drover/internal/base/room"
 )
@@ -138,6 +139,8 @@ type space struct {
 	// refusals counts the writes that have lacked room. The disk has given room since the first provenAfter of them: see refusal.go.
 	refusals, provenAfter uint64
 	shortage              Shortage
+	// refusedWithRoomAt is when a measurement that followed a refusal last found plenty of free bytes.
+	refusedWithRoomAt time.Duration
 }
 
 // segmentBytesFor keeps the spare files to a small part of a small disk.
@@ -279,6 +282,9 @@ func (sp *space) measure() {
 		}
 	}, func() {
 		sp.measuring = false
+		if hasProbed && m.FreeBytes > 2*l.LowMarkBytes() {
+			sp.refusedWithRoomAt = l.loop.Now()
+		}
 		if err != nil || refusals != sp.refusals {
 			return
 		}

@@ -90,7 +90,7 @@ func (d disks) HasSeveralVHosts() bool {
 // checkDisk runs every tidyPeriod.
 func (c *Core) checkDisk() {
 	full := c.DiskFull()
-	if refuses := c.Log.Shortage() != ""; refuses != c.wasRefusing {
+	if refuses := c.Log.RefusesWithRoom(); refuses != c.wasRefusing {
 		c.wasRefusing = refuses
 		c.Feed.VitalsChanged()
 	}

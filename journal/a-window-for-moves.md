@@ -19,7 +19,10 @@ The machine was shared and had a load of 30 to 80, so single figures vary by a f
 | the same, with one leaver dead | 0.68 | 2.4 | 48 |
 | the same, by the lag of the worst node that serves clients | 0.23 | 2.3 | 54 |
 | the same, with slack in a leader's rounds | 0.47 | 2.6 | about 62 |
-| **the same, with a cut in proportion to the lag** | 0.11 | 0.8 | 32 |
+| the same, with a cut in proportion to the lag | 0.11 | 0.8 | 32 |
+| the same, with one leaver dead, two runs | 0.15, 0.44 | 2.4, 3.3 | over 60; over 45 |
+| the same, with no collection that can wait | 0.44 | 2.6 | over 72 |
+| **that, with both leavers alive** | 0.12 | 2.8 | 40 |
 
 **The wrong guess was that a node's own lag would do.** A log of each window showed the leavers at 5 to 40 ms of lag, with windows of 25 to 60 moves, while the metadata's leader was 1 to 3 s behind.
 A node's lag of links is the median over its links, so it hides the one busiest node, and that node decides the p99. The pool now carries the worst lag.
@@ -29,11 +32,19 @@ A node's lag of links is the median over its links, so it hides the one busiest 
 - The worst node may lag twice as much as one's own, since among hundreds of cells some are always late.
 - A sick node's lag does not count. It [lets its clients go](bugs/sick-node-strands-its-clients.md) instead.
 
-The two runs with 2.3 and 2.6 s ran side by side, and had their one bad stretch in the same seconds of the wall clock, when the machine was busiest. Outside it their worst 3 s had a p99 of 1.2 and 2.0 s.
-What the slack in a leader's rounds gains by itself is therefore not known. It is zero while round trips take under 100 ms, and without it a starved drain had tripled Raft's messages.
+What the slack in a leader's rounds gains by itself is lost in the noise. It is zero while round trips take under 100 ms, and without it a starved drain had tripled Raft's messages.
 
 The pool's answer used to be awaited for one period of 50 ms, and the leavers got 0 of 79. To count each such miss as harm would have slowed every large drain, whose metadata's leader is busy.
 So a late answer counts when it comes, and only a second of silence is harm.
+
+## What is left
+
+Each run had one or two bad stretches of about 6 s. My first guess was the machine, but a trace of the collector showed two nodes in collections of 1.5 and 1.7 s in one of them, which freed next to nothing.
+A node collects at a random time after it has heard of moves, and again to give memory back when it allocates little. A starved node always allocates little. Both now wait while the node lags and serves clients.
+That took a node from about five collections in 45 s to one or two in 72 s. Its gain for the p99 could not be told from the noise.
+
+**The aim of a p99 under 2 s is not met in every run.** It was 0.8 and 2.8 s with both leavers alive, and 2.4 to 3.3 s with a dead one, where v0.7.0 had 10 to 28. The worst seconds are the first nine, in which every node takes in the plan at a pace that the window does not set.
+The same load without any drain had a p99 between 0.4 and 4.1 s within a minute, beside three busy loops, so a calmer machine is needed to go further.
 
 ## What it costs a sound drain
 

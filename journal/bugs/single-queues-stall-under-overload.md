@@ -10,6 +10,7 @@ In the project's own [drain under overload](../sick-links.md), single queues wai
 [On twelve machines](../separate-machines.md), a queue stalled for 4.6 s when a lost zone's 16,000 clients reconnected. That may have another cause, and it did not repeat at a smaller size.
 With six nodes and 3,000 queues, 2,000 of 6,000 connections came back, and no queue stalled for over 1.6 s for the clients that had stayed.
 
+On six nodes that share one crowded core, a drain [still has a p99 of up to 3.3 s](../a-window-for-moves.md#what-is-left).
 Other delays under load were never traced, and may have these causes or others. [On machines whose hosts withheld CPU](../real-machines-for-v0.7.0.md), the p99 was up to 8 s before a drain and 10.7 s in it, and up to 5.8 s after the loss of a zone.
 [Whole checks of the promises](../promise-checks.md) on a machine with a load of over 400 had delayed messages up to 29 s late. None of these runs has been repeated with v0.8.0.
 

@@ -45,7 +45,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [declare-storms](declare-storms.md) | a question that was asked more often the slower its answer came; its "what still fails" is overturned by [overload](overload.md) |
 | [placement-groups](placement-groups.md) | queues share their desired placement; why leaders still report each queue |
 | [a-million-on-real-processes](a-million-on-real-processes.md) | what broke when a million queues were declared and drained; what limits both now |
-| [a-million-queues](a-million-queues.md) | what a million records cost the metadata; why snapshots are packed and not cut into parts; its sizes are overturned by [flat-catalog](flat-catalog.md) |
+| [a-million-queues](a-million-queues.md) | what a million records cost the metadata; why snapshots are packed, and were not cut into [parts](snapshots-in-parts.md) then; its sizes are overturned by [flat-catalog](flat-catalog.md) |
 | [flat-catalog](flat-catalog.md) | records, bindings and the leader's rows without an object for each queue; why a shelf's report names its seats; what bounds imports and declares |
 | earlier figures: [one machine](figures-one-machine.md), [backlogs](figures-backlogs.md), [many machines](figures-many-machines.md), [around the first release](figures-before-the-release.md) | what each earlier commit measured, with its failed runs |
 | [separate machines](separate-machines.md) | the headline, a lost zone and a power cut on real machines, after the release |
@@ -249,6 +249,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [migrate](migrate.md) | moving in from a live RabbitMQ with no state of its own; what a cancelled consumer and a crashed classic queue do |
 | [releases](releases.md) | reproducible files without a container engine; a version that needs no tag |
 | [rolling-restarts](rolling-restarts.md) | `drover roll`, and two ways in which a stop skipped its handovers |
+| [snapshots-in-parts](snapshots-in-parts.md) | large states are encoded, stored, sent and decoded in parts; why not in cold files |
 | [six-pods](six-pods.md) | the size of the Kubernetes example, and when a pod may stop |
 | [helm-chart](helm-chart.md) | how pods log in, scale and are probed |
 | [counters](counters.md) | where messages went, who is loud and what a drain cost: counts that the proposer keeps in memory, and a record in the metadata |

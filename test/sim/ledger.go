@@ -159,6 +159,14 @@ func (w *watcher) Restore(state any) {
 	w.Machine.Restore(state)
 }
 
+// SnapshotParts implements multiraft.PartEncoder.
+func (w *watcher) SnapshotParts() (roughBytes int, next multiraft.Encoder) {
+	if m, hasParts := w.Machine.(multiraft.PartEncoder); hasParts {
+		return m.SnapshotParts()
+	}
+	return 0, nil
+}
+
 // Apply implements multiraft.Machine.
 func (w *watcher) Apply(index uint64, data []byte) {
 	w.checkConfig()

@@ -173,6 +173,7 @@ func (c *cluster) chooseShape() shape {
 			ChunkBlocks: pick(c, 1, 3, 32),
 		},
 	}
+	s.config.PartBytes = int(max(s.config.CheckpointBytes/8, 128)) // Most checkpoints and offers have several.
 	// With little memory, publishes and deliveries often have to wait for their turn.
 	s.config.Plan = core.PlanMemory([]int64{0, 64 << 10, 1 << 20}[s.storm%3])
 	s.config.TransferBytes = []int64{0, 1}[s.storm/3%2] // So that small backlogs move leaders too.

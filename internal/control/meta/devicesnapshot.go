@@ -2,6 +2,7 @@ package meta
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	iradix "github.com/hashicorp/go-immutable-radix/v2"
@@ -52,31 +53,86 @@ func freezeDevices(s *State) frozenDevices {
 	return f
 }
 
-func (f *frozenDevices) stored() *storedDevices {
+func (f *frozenDevices) stored() *storedDevices { return f.cursor().next(math.MaxInt) }
+
+// pieces is stored for a snapshot in parts.
+func (f *frozenDevices) pieces() pieces {
+	var c *deviceCursor
+	return func(bytes int) ([]byte, bool) {
+		if c == nil {
+			c = f.cursor()
+		}
+		d := c.next(bytes)
+		if d == nil {
+			return nil, true
+		}
+		return Encode(d), len(c.runs)+len(c.due)+len(c.vhosts) == 0
+	}
+}
+
+// deviceCursor has what is yet to be stored of some frozenDevices.
+type deviceCursor struct {
+	from       *frozenDevices
+	discarded  map[ident.Group]bool
+	runs       []Run
+	connection uint64 // the first that is left of runs[0]
+	due        []Owner
+	vhosts     []string
+	messages   *iradix.Iterator[amqp.Message] // of vhosts[0], once that is begun
+}
+
+func (f *frozenDevices) cursor() *deviceCursor {
+	return &deviceCursor{
+		from: f, discarded: f.discarded, vhosts: sortedKeys(f.retained),
+		runs: slices.SortedFunc(maps.Keys(f.runs), compareRuns), due: slices.SortedFunc(maps.Keys(f.due), compareOwners),
+	}
+}
+
+// next takes items until they have about so many bytes. It returns nil if there have never been any.
+func (c *deviceCursor) next(bytes int) *storedDevices {
+	f := c.from
 	if f.rolls == 0 && len(f.retained) == 0 {
 		return nil
 	}
-	d := &storedDevices{Rolls: f.rolls, Retained: map[string][]amqp.Message{}, Discarded: f.discarded}
-	for _, r := range slices.SortedFunc(maps.Keys(f.runs), compareRuns) {
-		run := storedRun{Run: r, Roll: f.runs[r].roll}
-		for connection, item := range f.runs[r].presences.All() {
-			run.Connections, run.Presences = append(run.Connections, connection), append(run.Presences, item.Bytes)
+	d := &storedDevices{Rolls: f.rolls, Retained: map[string][]amqp.Message{}, Discarded: c.discarded}
+	for c.discarded = nil; bytes > 0 && len(c.runs) > 0; {
+		d.Runs = append(d.Runs, c.nextRun(&bytes))
+	}
+	for ; bytes > 0 && len(c.due) > 0; c.due = c.due[1:] {
+		w := f.due[c.due[0]]
+		d.Due, bytes = append(d.Due, w), bytes-int(w.weight().encodedBytes)
+	}
+	for bytes > 0 && len(c.vhosts) > 0 {
+		vhost := c.vhosts[0]
+		if c.messages == nil {
+			c.messages = f.retained[vhost].Root().Iterator()
 		}
-		d.Runs = append(d.Runs, run)
-	}
-	for _, o := range slices.SortedFunc(maps.Keys(f.due), compareOwners) {
-		d.Due = append(d.Due, f.due[o])
-	}
-	for vhost, messages := range f.retained {
-		messages.Root().Walk(func(_ []byte, m amqp.Message) (stops bool) {
-			d.Retained[vhost] = append(d.Retained[vhost], m)
-			return false
-		})
+		if _, m, found := c.messages.Next(); found {
+			d.Retained[vhost], bytes = append(d.Retained[vhost], m), bytes-len(m)
+		} else {
+			c.vhosts, c.messages = c.vhosts[1:], nil
+		}
 	}
 	return d
 }
 
-// restore follows the restoring of the vhosts. It may be called on nil.
+// nextRun takes connections of the first run, and their size from bytes.
+func (c *deviceCursor) nextRun(bytes *int) storedRun {
+	source := c.from.runs[c.runs[0]]
+	run := storedRun{Run: c.runs[0], Roll: source.roll}
+	for connection, item := range source.presences.From(c.connection) {
+		if *bytes <= 0 {
+			c.connection = connection
+			return run
+		}
+		run.Connections, run.Presences = append(run.Connections, connection), append(run.Presences, item.Bytes)
+		*bytes -= len(item.Bytes)
+	}
+	c.runs, c.connection = c.runs[1:], 0
+	return run
+}
+
+// restore follows the restoring of the vhosts. It may be called on nil, and for one piece after another.
 func (d *storedDevices) restore(s *State) (isSound bool) {
 	if d == nil {
 		return true

@@ -182,7 +182,7 @@ const (
 	shelvedCopyBytes = 4 << 10
 
 	// snapshotBytesMax bounds the catalog's part of a snapshot, whatever memory the nodes have.
-	// A new voter gets the snapshot in one frame, which may be twice as large.
+	// Before version.Seventh a new voter gets the snapshot in one frame, which may be twice as large.
 	snapshotBytesMax = 256 << 20
 	// What a snapshot takes for a queue, and for anything else, beyond names and arguments.
 	encodedQueueBytes = 384

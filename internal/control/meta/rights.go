@@ -108,12 +108,16 @@ func (a *Access) store(head *snapshotHead) {
 }
 
 func (r *rights) restore(head *snapshotHead) bool {
-	if !head.AccessRows.IsValid() {
-		return false
-	}
 	d := &head.Catalog
 	r.current = ListedAccess{head.AccessVersion, head.AccessRevoked, d.VHosts, d.Users, d.Permissions, d.Limits, d.TopicPermissions, head.ClosingVHosts}.Access()
-	r.current.table = r.current.table.With(head.AccessRows)
+	return r.restoreRows(head.AccessRows)
+}
+
+func (r *rights) restoreRows(page rows.Batch) bool {
+	if !page.IsValid() {
+		return false
+	}
+	r.current.table = r.current.table.With(page)
 	return true
 }
 
@@ -143,7 +147,7 @@ func (d *Definitions) ListUsers() {
 	d.Access = nil
 }
 
-// accessBytesMax bounds the users' part of a snapshot. With snapshotBytesMax it fits in a frame.
+// accessBytesMax bounds the users' part of a snapshot. Every node holds all of that.
 const accessBytesMax = 192 << 20
 
 // checkRoom refuses a new user or permission. A change of one is never refused, since it may revoke something.

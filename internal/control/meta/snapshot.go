@@ -1,7 +1,6 @@
 package meta
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,7 +14,7 @@ import (
 )
 
 // A snapshot is a length-prefixed snapshotHead, and then each record in order. From version.Third on,
-// the head has no bindings, and the rest is as in packed.go.
+// the head has no bindings, and the rest is as in packed.go. snapshotparts.go has the form that nodes store and send from version.Seventh on.
 type snapshotHead struct {
 	Counters      storedCounters
 	Nodes         []Node
@@ -105,13 +104,20 @@ func (f *Frozen) Encode() []byte {
 // Snapshot encodes the state as it is.
 func (s *State) Snapshot() []byte { return s.Freeze().Encode() }
 
-// Restore decodes a Snapshot. No bytes give a NewState.
+// Restore decodes a Snapshot, or the only part of one. No bytes give a NewState.
 func Restore(snapshot []byte) (*State, error) {
-	s := NewState()
 	if len(snapshot) == 0 {
-		return s, nil
+		return NewState(), nil
 	}
-	r := wire.NewReader(snapshot)
+	if snapshot[0] == partMark {
+		d := NewDecoder()
+		d.Add(snapshot)
+		if _, err := d.State(); err != nil {
+			return nil, err
+		}
+		return d.state, nil
+	}
+	s, r := NewState(), wire.NewReader(snapshot)
 	var head snapshotHead
 	if err := Decode(r.Bytes(), &head); err != nil {
 		return nil, fmt.Errorf("metadata snapshot: %w", err)
@@ -179,9 +185,11 @@ func (l loader) restorePolicies(policies []Policy, add func(*vhost, *policy.Comp
 func (l loader) restoreRest(r *wire.Reader, head *snapshotHead) bool {
 	s := l.state
 	if head.Counters.Upgrade.packs() {
-		u := newUnpacker(r, &s.Queues.records)
-		l.restorePacked(u)
-		l.restorePackedBindings(u, head.Catalog.Exchanges)
+		p := newPackedLoader(s, r, head.Catalog.Exchanges)
+		p.readRecords()
+		p.endRecords()
+		p.readBindings(len(p.sources), p.takeBinding)
+		p.indexBindings()
 		return r.Err() == nil
 	}
 	for r.Len() > 0 {
@@ -207,77 +215,4 @@ func (l loader) restoreRecord(r *wire.Reader, q *Queue) {
 		return
 	}
 	s.index(nil, q)
-}
-
-// restorePacked does for the plain members of placement groups what index would. It fills one index after
-// another, and counts all that are alike at once, since anything else would wait for memory at each member.
-func (l loader) restorePacked(u *unpacker) {
-	s := l.state
-	var names nameBatch
-	u.readRecords(func(id ident.Group, name []byte, p *sharedProfile) {
-		if p.vhost == nil {
-			p.vhost = s.VHosts.vhosts[p.VHost]
-		}
-		if p.vhost == nil || id == ident.MetaGroup || s.Forgot(id) {
-			u.Fail()
-			return
-		}
-		names.add(p.VHost, name, id)
-		p.vhost.queues.Add(id)
-	}, func(q *Queue) { l.restoreRecord(u.Reader, q) })
-	if u.Err() != nil || !s.Queues.restoreMembers(u.placingList) {
-		u.Fail()
-		return
-	}
-	s.Queues.names.addAll(&s.Queues.records, &names)
-	for _, p := range u.profileList {
-		s.VHosts.weighQueues(&p.Queue, p.members)
-		s.VHosts.weigh(p.vhost, weightOfNames(p.nameBytes), +1)
-	}
-}
-
-// restorePackedBindings does what link would. It indexes the bindings in the order of their queues, which moves nothing.
-func (l loader) restorePackedBindings(u *unpacker, exchanges []Exchange) {
-	s := l.state
-	type unindexed struct {
-		group  ident.Group
-		serial uint64
-		source int
-	}
-	sources, vhosts := make([]*exchange, len(exchanges)), make([]*vhost, len(exchanges))
-	for i, e := range exchanges {
-		sources[i], vhosts[i] = s.VHosts.exchange(Name{e.VHost, e.Name}), s.VHosts.vhosts[e.VHost]
-	}
-	all, isTopic := make([]unindexed, 0, s.Queues.records.Len()), make([]bool, len(exchanges))
-	for i, x := range sources {
-		isTopic[i] = x.isTopic()
-	}
-	u.readBindings(len(exchanges), func(source int, b *storedBinding) {
-		s.VHosts.nextBinding++
-		sources[source].bindings.putStored(s.VHosts.nextBinding, b)
-		w := b.weight(sources[source].bindings.source, isTopic[source])
-		s.VHosts.weigh(vhosts[source], w, +1)
-		sources[source].bindingsWeight.add(w, +1)
-		all = append(all, unindexed{b.group, s.VHosts.nextBinding, source})
-	})
-	slices.SortFunc(all, func(a, b unindexed) int { return cmp.Compare(a.group, b.group) })
-	var list []byte
-	for len(all) > 0 {
-		v, count := vhosts[all[0].source], 1
-		for count < len(all) && all[count].group == all[0].group {
-			count++
-		}
-		list = list[:0]
-		for _, b := range all[:count] {
-			if x := sources[b.source]; b.group == 0 || count > fewBindings {
-				vhosts[b.source].inbound.add(x.bindings.Get(b.serial), b.serial)
-			} else {
-				list = appendLink(list, x.Name, b.serial)
-			}
-		}
-		if len(list) > 0 {
-			v.inbound.few.Put(all[0].group, struct{}{}, list)
-		}
-		all = all[count:]
-	}
 }

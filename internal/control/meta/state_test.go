@@ -348,6 +348,17 @@ func BenchmarkSnapshot250000(b *testing.B) {
 			must(Restore(snapshot))
 		}
 	})
+	parts := partsOf(f.State, 256<<10)
+	b.Run("make parts", func(b *testing.B) {
+		for b.Loop() {
+			partsOf(f.State, 256<<10)
+		}
+	})
+	b.Run("restore parts", func(b *testing.B) {
+		for b.Loop() {
+			must(restoreParts(parts))
+		}
+	})
 }
 
 func TestDeletedSpansEndAtLivingQueuesAndAtIDsThatWereNeverIssued(t *testing.T) {

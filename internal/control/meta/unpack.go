@@ -13,6 +13,7 @@ import (
 type unpacker struct {
 	*wire.Reader
 	records *Records
+	lastID  ident.Group
 
 	nodes     []ident.Node
 	groups    []ident.Group
@@ -79,17 +80,22 @@ func follow[T any](r *wire.Reader, known *[]T, decode func(*wire.Reader) T) (val
 // readRecords adds each plain member of a placement group to the records, and passes it to member.
 // It passes any other record to other, which must add it.
 func (u *unpacker) readRecords(member func(id ident.Group, name []byte, profile *sharedProfile), other func(*Queue)) {
-	var id ident.Group
+	u.readSomeRecords(member, other)
+	u.countMembers()
+}
+
+// readSomeRecords is readRecords for a list that may go on. countMembers must follow the last of it.
+func (u *unpacker) readSomeRecords(member func(id ident.Group, name []byte, profile *sharedProfile), other func(*Queue)) {
 	for n := u.Count(); n > 0; n-- {
-		step := ident.Group(u.Uint())
+		id := u.lastID + ident.Group(u.Uint())
 		parts := profileParts{profile: follow(u.Reader, &u.profiles, readProfile)}
 		name := u.Bytes()
 		parts.arguments = u.table()
 		placing := u.placing()
-		if id+step <= id {
+		if id <= u.lastID {
 			u.Fail()
 		}
-		if id += step; u.Err() != nil {
+		if u.lastID = id; u.Err() != nil {
 			return
 		}
 		profile := u.profile(parts)
@@ -102,6 +108,9 @@ func (u *unpacker) readRecords(member func(id ident.Group, name []byte, profile 
 		u.records.slots.Put(id, u.share(id, profile, placing, len(name)), name)
 		member(id, name, profile)
 	}
+}
+
+func (u *unpacker) countMembers() {
 	for _, p := range u.profileList {
 		u.records.profiles.addUsers(p.key, p.members-1)
 	}
@@ -202,16 +211,20 @@ func readEach[T any](r *wire.Reader, read func() T) (list []T) {
 // They follow the records, and end the input.
 func (u *unpacker) readBindings(exchanges int, take func(source int, b *storedBinding)) {
 	for source := range exchanges {
-		var b storedBinding
-		for n := u.Count(); n > 0; n-- {
-			if u.readBinding(&b); u.Err() != nil {
-				return
-			}
-			take(source, &b)
-		}
+		u.readBindingsOf(source, take)
 	}
 	if u.Len() > 0 {
 		u.Fail()
+	}
+}
+
+func (u *unpacker) readBindingsOf(source int, take func(source int, b *storedBinding)) {
+	var b storedBinding
+	for n := u.Count(); n > 0; n-- {
+		if u.readBinding(&b); u.Err() != nil {
+			return
+		}
+		take(source, &b)
 	}
 }
 

@@ -40,6 +40,8 @@ type queue struct {
 	replica *multiraft.Replica
 	queueState
 	salvages uint64
+	// paddingBytes make its snapshots larger.
+	paddingBytes int
 }
 
 type queueState struct {
@@ -87,6 +89,7 @@ func (q *queue) Snapshot() (int, func() ([]byte, []uint64, cold.Set)) {
 	s := q.queueState
 	return len(s.tail), func() ([]byte, []uint64, cold.Set) {
 		state := wire.Ascending(wire.Uint(wire.Uint(nil, s.first), s.spilled), s.tail)
+		state = append(state, make([]byte, q.paddingBytes)...)
 		return state, slices.Clone(s.tail), cold.SetOf(blocks(s.first, s.spilled))
 	}
 }
@@ -186,9 +189,11 @@ func (c *cluster) start(n *node) {
 		Disk: disk, Holders: func(ident.Group) []ident.Node { return c.ids() },
 		EraNotice:       func(ident.Group, uint64) []byte { return nil },
 		Cold:            cold.New(n.disk, n.loop, log, cold.Options{FileBlocks: 100, OnWritten: log.Spend}),
+		PartBytes:       2 << 10,
+		AllowsParts:     func() bool { return c.version >= version.Seventh },
 		CheckpointBytes: 16 << 10, Log: quiet,
 	})
-	c.must(host.Start(multiraft.ReadSaved(log, 8<<10)))
+	c.must(host.Start(multiraft.ReadSaved(log, 8<<10, nil)))
 	n.port, n.Service = port, New(n.loop, mesh, log, host, Options{
 		Departing: func(id ident.Node) bool { return id == c.departing }, ChunkBlocks: 4, Version: func() version.Number { return c.version },
 		Scheduler: sched.New(n.loop, func() sched.Delays { return sched.Delays{} }), Health: health.NewMonitor(n.addr, quiet), Log: quiet,

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/raft/member"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
 	"github.com/drover-mq/drover/internal/raft/wal"
@@ -34,7 +35,7 @@ func (t *task) resumeIfAble() {
 }
 
 // takeVerdict acts on a member's word about an entry, if the replica is still stopped there.
-func (t *task) takeVerdict(a answer, blocking rejoin.EntryID) {
+func (t *task) takeVerdict(from ident.Node, a answer, blocking rejoin.EntryID) {
 	r, log := t.replica, t.service.opts.Log
 	switch {
 	case blocking.Index == 0 || blocking != t.blocking():
@@ -50,9 +51,9 @@ func (t *task) takeVerdict(a answer, blocking rejoin.EntryID) {
 		t.advanced()
 	case a.verdict == checkpointed && a.snapshot.Index >= blocking.Index:
 		if err := r.Adopt(a.snapshot); errors.Is(err, wal.ErrNotLoaded) {
-			r.Stream().LoadCheckpoint(func() {
+			r.LoadFor(a.snapshot, member.Member{Replica: a.replica, Node: from}, func() {
 				if !t.gone() {
-					t.takeVerdict(a, blocking)
+					t.takeVerdict(from, a, blocking)
 					t.resumeIfAble()
 				}
 			})

@@ -66,9 +66,8 @@ func (cp *checkpointer) sourcesOf(d *decoded) (held cold.Replaced) {
 	}
 	held.Entries = r.stream.Shared(d.Snapshot, 0)
 	if cp.mayBeRespilledIn(d) {
-		c, _ := r.stream.LoadedCheckpoint() // Without it the heads of the pages still name most messages.
-		old, _ := decodeImage(c.State)
-		held.Blocks, held.State = r.cold.Manifest().Stored, old.state
+		held.Blocks = r.cold.Manifest().Stored
+		held.State, _ = loadedState(r.stream) // Without it the heads of the pages still name most messages.
 	}
 	return held
 }

@@ -138,9 +138,12 @@ func (r *Replica) Discard(from uint64) { r.stream.Discard(from) }
 // filling one as any snapshot would. If the log does reach it, the group may rely on what the
 // copy has acknowledged since, so it goes on counting and its holes are damage.
 //
-// If it fails with wal.ErrNotLoaded, it can be repeated within wal.Stream.LoadCheckpoint.
+// If it fails with wal.ErrNotLoaded, it can be repeated within LoadFor.
 func (r *Replica) Adopt(s wal.Snapshot) error {
-	d := r.host.decode(r.id, s)
+	t, d := &r.host.transfers, r.host.decode(r.id, s)
+	if d.err == nil && s.Rest.ID != 0 && !t.complete(r.id, &d) {
+		return wal.ErrNotLoaded
+	}
 	if d.err != nil {
 		return d.err
 	}
@@ -149,7 +152,21 @@ func (r *Replica) Adopt(s wal.Snapshot) error {
 	}
 	r.install(d, r.stream.HardState(), !r.holds(rejoin.EntryID{Index: s.Index, Term: s.Term}))
 	r.hard = r.stream.HardState()
+	t.in[r.id].close()
 	return nil
+}
+
+// LoadFor gets what Adopt has lacked for a member's checkpoint, and then calls again. It does not if the member
+// stops sending the parts, or if those of some checkpoint are on their way already.
+func (r *Replica) LoadFor(s wal.Snapshot, from member.Member, again func()) {
+	h := r.host
+	switch in := h.transfers.in[r.id]; {
+	case s.Rest.ID == 0 || in.goesOn() && in.isComplete() && in.id == s.Rest.ID:
+		loadState(r.stream, again)
+	case !in.goesOn() || in.isComplete():
+		isWanted := func() bool { return h.groups[r.id] == r && r.AwaitsRepair() }
+		h.transfers.fetch(envelope{kindSnapshot, r.id, from.Replica, r.replica, r.hard.Term, from.Node}, s.Rest, isWanted, again)
+	}
 }
 
 // GiveUp stops a copy that AwaitsRepair for good, as one that has diverged.

@@ -23,7 +23,7 @@ func TestNoCopyRunsAfterAStartThatFailed(t *testing.T) {
 		return decodeKeeper(g, state)
 	}
 	again := New(n.loop, n.mesh, n.log, opts)
-	if err := again.Start(ReadSaved(n.log, 0)); err == nil || again.Replica(testGroup) == nil || len(again.dirty) > 0 {
+	if err := again.Start(ReadSaved(n.log, 0, nil)); err == nil || again.Replica(testGroup) == nil || len(again.dirty) > 0 {
 		t.Errorf("the start ends with %v, and %d copies are about to run", err, len(again.dirty))
 	}
 }

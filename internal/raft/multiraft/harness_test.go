@@ -212,10 +212,12 @@ func (c *testCluster) start(n *testNode) {
 		Holders:         func(ident.Group) []ident.Node { return c.holders },
 		EraNotice:       func(ident.Group, uint64) []byte { return nil },
 		Cold:            cold.New(n.disk, n.loop, log, cold.Options{}),
+		PartBytes:       512,
+		AllowsParts:     func() bool { return true },
 		CheckpointBytes: 4 << 10, Log: slog.New(slog.DiscardHandler),
 	})
 	n.Host = h
-	c.must(h.Start(ReadSaved(log, 2<<10)))
+	c.must(h.Start(ReadSaved(log, 2<<10, nil)))
 	if c.onStart != nil {
 		c.onStart(n)
 	}

@@ -166,6 +166,6 @@ func (ld *loader) lacksOwnCheckpoint(d *decoded) bool {
 	if d.Index <= r.applied || !r.checkpoints.mayBeRespilledIn(d) {
 		return false
 	}
-	_, err := r.stream.LoadedCheckpoint()
+	_, err := loadedState(r.stream)
 	return errors.Is(err, wal.ErrNotLoaded)
 }

@@ -40,6 +40,10 @@ const (
 	kindTestament // a suspended node, and a rejoin.Testament for it
 
 	kindConvoy // see fifth_convoy.go
+
+	// These need version.Seventh. See outflow.go.
+	kindPartRequest
+	kindPart
 )
 
 // counterMax keeps terms and indexes far from overflow.

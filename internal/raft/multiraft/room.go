@@ -53,6 +53,12 @@ func (h *Host) affordsOffer(o *offered) bool {
 	return fits() || replaces && room.Holds(o.InstallBytes()) && h.keepsUp(o.InstallBytes())
 }
 
+// affordsPart reports whether the log still has room for a part of a snapshot, as affordsOffer has found.
+func (h *Host) affordsPart(id ident.Group, bytes int) bool {
+	room := h.log.Room()
+	return id == ident.MetaGroup || room.Accepts(bytes) || h.groups[id] != nil && room.Holds(bytes)
+}
+
 // keepsUp reports whether a follower has the memory for more bytes that wait for the disk.
 // Publishers are paced by a majority, so nothing else stops the slowest copy from falling
 // ever further behind. Past the bound it takes only ever smaller entries, so that quiet

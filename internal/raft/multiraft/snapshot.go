@@ -2,6 +2,8 @@ package multiraft
 
 import (
 	"fmt"
+	"iter"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -111,8 +113,12 @@ type frozen struct {
 	manifest    cold.Manifest
 	roughBytes  int
 	encodeState func() (state []byte, live []uint64, blocks cold.Set)
+	partBytes   int // zero if the state must stay whole
+	// next takes the place of encodeState for a PartEncoder. After encode it is nil unless the checkpoint goes on in parts.
+	next Encoder
 
 	// These are set by encode.
+	restBytes  int // roughly those of the parts
 	checkpoint wal.Checkpoint
 	needed     cold.Manifest // the part of manifest that the state refers to
 }
@@ -127,32 +133,68 @@ func (r *Replica) freeze() *frozen {
 		im.mark = t.Mark()
 	}
 	f.head = im.head()
-	f.roughBytes, f.encodeState = r.machine.Snapshot()
+	f.freezeMachine(r)
 	f.manifest = r.cold.Manifest()
 	f.roughBytes += f.manifest.RoughBytes()
 	return f
 }
 
-// FreezeState returns a function that encodes the present state of a group's machine, on any goroutine. That is nil if
-// the node has no copy, or if the copy has stopped.
-func (h *Host) FreezeState(id ident.Group) (label Label, applied uint64, encode func() []byte) {
+func (f *frozen) freezeMachine(r *Replica) {
+	h := r.host
+	if m, hasParts := r.machine.(PartEncoder); hasParts {
+		f.roughBytes, f.next = m.SnapshotParts()
+	}
+	if f.next == nil {
+		f.roughBytes, f.encodeState = r.machine.Snapshot()
+	}
+	isQueue := r.id != ident.MetaGroup && !r.id.IsShelf()
+	if f.next != nil || isQueue && h.opts.AllowsParts != nil && h.opts.AllowsParts() {
+		f.partBytes = h.opts.PartBytes
+	}
+}
+
+// FreezeState returns the present state of a group's machine, which is encoded as it is read, once and on any goroutine.
+// Equal states give equal parts on every node. parts is nil if the node has no copy, or if the copy has stopped.
+func (h *Host) FreezeState(id ident.Group) (label Label, applied uint64, parts iter.Seq[[]byte]) {
 	if s, i := h.shelves.Seat(id); s != nil {
-		state := s.SeatState(i)
-		return s.SeatLabel(i), s.SeatIndex(i, s.replica.applied), func() []byte { return state }
+		return s.SeatLabel(i), s.SeatIndex(i, s.replica.applied), slices.Values([][]byte{s.SeatState(i)})
 	}
 	r := h.groups[id]
 	if r == nil || r.stopped() {
 		return Label{}, 0, nil
 	}
-	_, encodeAll := r.machine.Snapshot()
-	return r.label, r.applied, func() []byte {
-		state, _, _ := encodeAll()
-		return state
+	var f frozen
+	f.freezeMachine(r)
+	if f.next != nil {
+		return r.label, r.applied, allParts(f.next, defaultPartBytes)
+	}
+	return r.label, r.applied, func(yield func([]byte) bool) {
+		state, _, _ := f.encodeState()
+		yield(state)
 	}
 }
 
+// encodeMachine returns no state if that takes more than one part.
+func (f *frozen) encodeMachine() (state []byte, live []uint64, blocks cold.Set) {
+	next := f.next
+	if next == nil {
+		state, live, blocks = f.encodeState()
+		if f.encodeState = nil; f.partBytes == 0 || len(state) <= f.partBytes {
+			return state, live, blocks
+		}
+		f.next, f.restBytes = cut(state), len(state)
+		return nil, live, blocks
+	}
+	first, isLast := next(f.partBytes)
+	if f.next = nil; isLast {
+		return first, nil, nil
+	}
+	f.next, f.restBytes = putBack(first, next), max(f.roughBytes, len(first))
+	return nil, nil, nil
+}
+
 func (f *frozen) encode() {
-	state, live, blocks := f.encodeState()
+	state, live, blocks := f.encodeMachine()
 	f.needed = f.manifest.Trim(blocks)
 	f.checkpoint = wal.Checkpoint{Index: f.index, Term: f.term, State: append(f.needed.Append(f.head), state...), Live: f.needed.WithEntries(live)}
 }
@@ -165,11 +207,14 @@ type decoded struct {
 	err   error
 }
 
-// decode touches nothing that the loop changes.
+// decode touches nothing that the loop changes. It leaves out a state that is in parts.
 func (h *Host) decode(id ident.Group, s wal.Snapshot) decoded {
 	d := decoded{Snapshot: s}
 	switch d.image, d.err = decodeImage(s.State); {
 	case d.err != nil:
+	case id.IsShelf() && s.Rest.ID != 0:
+		d.err = wire.ErrMalformed
+	case s.Rest.ID != 0 || s.Parts != nil:
 	case id.IsShelf():
 		d.state, d.err = decodeShelf(d.image.state, rejoin.EntryID{Index: s.Index, Term: s.Term})
 	default:

@@ -15,6 +15,8 @@ type Checkpoint struct {
 	// Live lists, in ascending order, the entries up to Index whose data the
 	// state still refers to.
 	Live []uint64
+	// Parts, unless it is nil, is the rest of State. All of it has been written. See parts.go.
+	Parts *Parts
 }
 
 // Checkpoint saves c, whose Index must be committed and in the log. It releases
@@ -55,14 +57,17 @@ func (s *Stream) writeCheckpoint(c Checkpoint, hs raftpb.HardState, reserve func
 	l := s.log
 	s.checkpointIndex, s.checkpointTerm, s.checkpointed = c.Index, c.Term, l.reclaimer.traffic
 	lists := wire.Ascending(s.termsThrough(c.Index).Append(nil), c.Live)
+	parts := c.Parts.name()
+	lists = append(lists, continuation(c.State, parts.first, parts.count)...)
 	reserve(2*recordOverheadBytes + len(lists) + len(c.State))
 	b := wire.Uint(wire.Uint(l.beginRecord(kindCheckpoint, s.group, s.replica), c.Index), c.Term)
 	s.setCheckpointPlace(l.endRecord(append(append(b, lists...), c.State...)))
+	s.setParts(c.Parts)
 	s.writeState(hs)
 }
 
 func (s *Stream) setCheckpointPlace(at place) {
-	s.log.reclaimer.checkpointBytes += int64(at.size) - s.CheckpointBytes()
+	s.log.reclaimer.checkpointBytes += int64(at.size) - int64(s.checkpointAt.size)
 	s.checkpointAt = s.log.replace(s.checkpointAt, at)
 }
 

@@ -96,7 +96,7 @@ func (m *model) checkMended() {
 
 func TestHarmToOneFileCostsOnlyEntriesThatCanBeNamed(t *testing.T) {
 	repaired := 0
-	for seed := range uint64(*seeds) * 6 {
+	for _, seed := range modelSeeds(*seeds * 6) {
 		harm, running := memdisk.Harms[seed%6], seed/6%2 == 0
 		t.Run(fmt.Sprint(seed, " ", harm), func(t *testing.T) {
 			m := sickModel(t, seed)
@@ -142,7 +142,7 @@ func TestAFlippedBitCostsOneEntryAtMost(t *testing.T) {
 // and must not take an entry that was replaced for the one that replaced it.
 func TestAHoleIsReportedAndRevivesNothing(t *testing.T) {
 	holes := 0
-	for seed := range uint64(*seeds) * 6 {
+	for _, seed := range modelSeeds(*seeds * 6) {
 		m := sickModel(t, seed)
 		s := m.log.segments[m.rand.IntN(len(m.log.segments))]
 		position := m.log.Position()

@@ -3,7 +3,7 @@
 // Each group has a Stream: a Raft log, a hard state, and the latest Checkpoint
 // of its state machine. A checkpoint names the older entries that it still
 // needs (message bodies), so bodies are written once and stay where they are.
-// Memory holds only where each entry is.
+// Memory holds only where each entry is. A large checkpoint is written in parts (parts.go).
 //
 // A Log is used only from its loop. Whatever is written while the disk is busy
 // becomes one batch, which takes one write and one sync. Reads see a write at

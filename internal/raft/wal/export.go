@@ -20,7 +20,7 @@ func (s *Stream) SetAside(reason string, done func(name string, err error)) {
 }
 
 func (s *Stream) places() []place {
-	return slices.Concat([]place{s.checkpointAt, s.stateAt}, s.held.places, s.entries)
+	return slices.Concat([]place{s.checkpointAt, s.stateAt}, s.partPlaces(), s.held.places, s.entries)
 }
 
 func (l *Log) setAside(places []place, reason string, done func(name string, err error)) {

@@ -16,7 +16,7 @@ func openAside(d *memdisk.Disk, name string) *Log {
 }
 
 func TestAStreamThatIsSetAsideCanBeReadBack(t *testing.T) {
-	for seed := range uint64(*seeds) {
+	for _, seed := range modelSeeds(*seeds) {
 		m := quietModel(t, seed)
 		s := m.log.Streams()[0]
 		commit(s, body("larger than a batch of the export", exportBatchBytes))

@@ -15,12 +15,22 @@ type Snapshot struct {
 	Terms Terms
 	// Bodies has the data of the first few of Live.
 	Bodies [][]byte
+	// Rest names the parts that have yet to be fetched from the sender, if there are any. Install needs them as Parts.
+	Rest Rest
 }
+
+// Rest names the parts of a state, and says roughly how large they are.
+type Rest struct{ ID, Bytes uint64 }
+
+// restBytesMax keeps sums of sizes far from overflow.
+const restBytesMax = 1 << 50
 
 // Append encodes s.
 func (s Snapshot) Append(b []byte) []byte {
 	b = wire.Ascending(s.Terms.Append(wire.Uint(wire.Uint(b, s.Index), s.Term)), s.Live)
-	b = wire.Count(wire.Bytes(b, s.State), len(s.Bodies))
+	before := continuation(s.State, s.Rest.ID, s.Rest.Bytes)
+	b = append(append(wire.Count(b, len(before)+len(s.State)), before...), s.State...)
+	b = wire.Count(b, len(s.Bodies))
 	for _, body := range s.Bodies {
 		b = wire.Bytes(b, body)
 	}
@@ -30,11 +40,13 @@ func (s Snapshot) Append(b []byte) []byte {
 // ReadSnapshot reverses Append, and fails r unless a stream could have made the snapshot.
 func ReadSnapshot(r *wire.Reader) (s Snapshot) {
 	s.Index, s.Term, s.Terms = r.Uint(), r.Uint(), ReadTerms(r)
-	s.Live, s.State = r.Ascending(1, s.Index), r.Bytes()
+	s.Live = r.Ascending(1, s.Index)
+	var ok bool
+	s.State, s.Rest.ID, s.Rest.Bytes, ok = cutContinuation(r.Bytes())
 	for range r.Count() {
 		s.Bodies = append(s.Bodies, r.Bytes())
 	}
-	if s.Index == 0 || s.Term == 0 || !s.Terms.endAt(s.Index, s.Term) || len(s.Bodies) > len(s.Live) {
+	if !ok || s.Rest.Bytes > restBytesMax || s.Index == 0 || s.Term == 0 || !s.Terms.endAt(s.Index, s.Term) || len(s.Bodies) > len(s.Live) {
 		r.Fail()
 	}
 	return s
@@ -42,7 +54,11 @@ func ReadSnapshot(r *wire.Reader) (s Snapshot) {
 
 // Snapshot returns c, whose Index the stream has, with its terms and no bodies.
 func (s *Stream) Snapshot(c Checkpoint) Snapshot {
-	return Snapshot{Checkpoint: c, Terms: s.termsThrough(c.Index)}
+	snap := Snapshot{Checkpoint: c, Terms: s.termsThrough(c.Index)}
+	if p := c.Parts; p != nil {
+		snap.Parts, snap.Rest = nil, Rest{p.first, uint64(p.bytes)}
+	}
+	return snap
 }
 
 // agreedThrough returns the highest index up to which the stream's entries are the snapshot's.
@@ -69,9 +85,9 @@ func (s *Stream) WouldLack(snap Snapshot) bool {
 	return slices.ContainsFunc(snap.Live[len(snap.Bodies):], func(index uint64) bool { return index > agreed || !s.Retains(index) })
 }
 
-// InstallBytes bounds what Install writes.
+// InstallBytes bounds what Install writes, with the parts that have yet to be fetched.
 func (s Snapshot) InstallBytes() int {
-	bytes := (len(s.Live)+len(s.Terms)+3)*recordOverheadBytes + len(s.State)
+	bytes := (len(s.Live)+len(s.Terms)+3)*recordOverheadBytes + len(s.State) + int(s.Rest.Bytes)
 	for _, body := range s.Bodies {
 		bytes += len(body)
 	}
@@ -83,6 +99,9 @@ func (s Snapshot) InstallBytes() int {
 // own entry, what follows that stays too.
 func (s *Stream) Install(snap Snapshot, hs raftpb.HardState) {
 	s.mustExist()
+	if snap.Rest.ID != 0 {
+		s.bug("a snapshot at %d is installed without its parts", snap.Index)
+	}
 	l := s.log
 	// One batch takes it all. A body must never be on the disk ahead of the checkpoint that
 	// covers it, since it would outrank a later entry at its index.

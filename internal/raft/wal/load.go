@@ -124,8 +124,8 @@ func (s *Stream) LoadedCheckpoint() (Checkpoint, error) {
 	}
 	list := []wanted{w}
 	s.identify(list)
-	c, _, err := s.checkpointOf(list)
-	return c, err
+	c, err := s.checkpointOf(list)
+	return c.Checkpoint, err
 }
 
 // LoadCheckpoint is Load for LoadedCheckpoint.

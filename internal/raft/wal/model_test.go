@@ -72,6 +72,9 @@ func imageOf(l *Log) (im image, err error) {
 		if si.Checkpoint, err = s.ReadCheckpoint(); err != nil {
 			return im, err
 		}
+		if si.Checkpoint, err = si.Checkpoint.Whole(); err != nil {
+			return im, err
+		}
 		for _, index := range si.Checkpoint.Live {
 			if s.IsHole(index) {
 				si.Bodies = append(si.Bodies, lacked)
@@ -111,6 +114,7 @@ type model struct {
 	position uint64
 
 	fetching int
+	begun    map[ident.Group]begunParts // nil unless it writes parts
 }
 
 func newModel(t testing.TB, seed uint64) *model {
@@ -118,6 +122,9 @@ func newModel(t testing.TB, seed uint64) *model {
 	o := Options{SegmentBytes: 512 << r.IntN(5), CacheBytes: 1 << (8 + 4*r.IntN(3))}
 	m := &model{rig: newRig(t, seed, o), rand: r, history: []image{{}}}
 	m.log.OnReclaim(m.reclaim)
+	if seed&withParts != 0 {
+		m.begun = map[ident.Group]begunParts{}
+	}
 	return m
 }
 
@@ -149,6 +156,7 @@ func (m *model) step() {
 	if s == nil {
 		s = m.log.Create(g, m.now.Erased[g]+1)
 	}
+	m.addPart(s)
 	switch n := m.rand.IntN(100); {
 	case n < 20:
 		m.world.RunFor(time.Duration(m.rand.IntN(3000)) * time.Microsecond)
@@ -232,7 +240,11 @@ func (m *model) checkpoint(s *Stream, si *streamImage) {
 	si.Entries = append([]raftpb.Entry(nil), si.Entries[index-old:]...)
 	keepFrom := index + 1 - m.rand.Uint64N(min(index, 4))
 	want := max(s.FirstIndex(), keepFrom)
-	s.Checkpoint(si.Checkpoint, keepFrom)
+	m.endParts(s, &si.Checkpoint, func(p *Parts) {
+		c := si.Checkpoint
+		c.Parts = p
+		s.Checkpoint(c, keepFrom)
+	})
 	if s.FirstIndex() != want {
 		m.t.Fatalf("FirstIndex is %d, want %d", s.FirstIndex(), want)
 	}
@@ -291,7 +303,10 @@ func (m *model) install(s *Stream, si *streamImage) {
 		suffix = append(suffix, si.Entries[index-si.Checkpoint.Index:]...)
 	}
 	*si = streamImage{Replica: s.replica, State: hs, Checkpoint: c, Bodies: bodies, Entries: suffix}
-	s.Install(snap, hs)
+	m.endParts(s, &si.Checkpoint, func(p *Parts) {
+		snap.Parts = p
+		s.Install(snap, hs)
+	})
 	m.wrote()
 }
 
@@ -381,7 +396,7 @@ func (m *model) checkRunning() {
 // TestCrashAnywhere loses power before a sample of all kinds of disk call,
 // those of recovery included, and at moments between them.
 func TestCrashAnywhere(t *testing.T) {
-	for seed := range uint64(*seeds) {
+	for _, seed := range modelSeeds(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := newModel(t, seed)

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -178,16 +177,16 @@ func (s *Stream) entriesOf(list []wanted) ([]raftpb.Entry, error) {
 	return entries, err
 }
 
-// ReadCheckpoint blocks to read the checkpoint, so it is not for the loop. Without one it returns ErrGone.
+// ReadCheckpoint blocks to read the checkpoint, but for its Parts, so it is not for the loop. Without one it returns ErrGone.
 // If the device fails the read, it returns that error and not ErrCorrupt.
 func (s *Stream) ReadCheckpoint() (Checkpoint, error) {
-	c, _, err := s.readCheckpoint()
-	return c, err
+	c, err := s.readCheckpoint()
+	return c.Checkpoint, err
 }
 
-func (s *Stream) readCheckpoint() (Checkpoint, Terms, error) {
+func (s *Stream) readCheckpoint() (storedCheckpoint, error) {
 	if !s.hasCheckpoint() {
-		return Checkpoint{}, nil, ErrGone
+		return storedCheckpoint{}, ErrGone
 	}
 	list := []wanted{s.log.want(s.checkpointIndex, s.checkpointAt)}
 	s.read(list)
@@ -195,18 +194,18 @@ func (s *Stream) readCheckpoint() (Checkpoint, Terms, error) {
 }
 
 // checkpointOf takes the outcome of reading the checkpoint.
-func (s *Stream) checkpointOf(list []wanted) (Checkpoint, Terms, error) {
+func (s *Stream) checkpointOf(list []wanted) (storedCheckpoint, error) {
 	s.noteDamage(list)
-	if fault := list[0].fault; list[0].raw == nil && disk.IsFailure(fault) {
-		return Checkpoint{}, nil, fmt.Errorf("group %d cannot read its checkpoint: %w", s.group, fault)
-	} else if list[0].raw == nil {
-		return Checkpoint{}, nil, corrupt("group %d cannot read its checkpoint", s.group)
+	if list[0].raw == nil {
+		return storedCheckpoint{}, unreadableCheckpoint(s.group, list[0].fault)
 	}
 	found, _ := decodeRecord(list[0].raw)
 	if list[0].segment == nil {
 		found.payload = slices.Clone(found.payload) // A state may live long; a chunk should not.
 	}
-	return decodeCheckpoint(found)
+	c, err := decodeCheckpoint(found)
+	c.Parts = s.parts
+	return c, err
 }
 
 // Cached returns the data of a retained entry, if it is in memory. The caller

@@ -12,7 +12,7 @@ import (
 // TestFailedWritesLoseNothing is TestCrashAnywhere on a disk that also refuses
 // calls, singly and in spells, and is full at times.
 func TestFailedWritesLoseNothing(t *testing.T) {
-	for seed := range uint64(*seeds) {
+	for _, seed := range modelSeeds(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := newModel(t, seed)

@@ -94,6 +94,11 @@ func (r *rig) checkAccounts() {
 	for _, v := range l.values {
 		live[v.at.segment] += int(v.at.size)
 	}
+	for _, p := range l.parts {
+		for _, at := range p.places {
+			live[at.segment] += int(at.size)
+		}
+	}
 	for _, s := range l.streams {
 		live[s.stateAt.segment] += int(s.stateAt.size)
 		live[s.checkpointAt.segment] += int(s.checkpointAt.size)

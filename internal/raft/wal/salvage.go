@@ -19,7 +19,7 @@ type namedDraft struct {
 type Remains struct {
 	Group   ident.Group
 	Replica ident.Replica
-	// Checkpoint is zero if there is none that can be read.
+	// Checkpoint is zero if there is none that can be read. That of a queue has its parts in its State.
 	Checkpoint Checkpoint
 	// Commit and Last are those of the latest hard state that was found.
 	Commit, Last uint64
@@ -36,6 +36,9 @@ func (l *Log) Remains() []Remains {
 		r.reader = &Stream{log: l, group: d.group, replica: d.replica}
 		if s := l.streams[d.group]; s != nil && s.replica == d.replica {
 			r.Checkpoint, _ = s.ReadCheckpoint()
+			if d.group != ident.MetaGroup {
+				r.Checkpoint, _ = r.Checkpoint.Whole()
+			}
 		}
 		list = append(list, r)
 	}

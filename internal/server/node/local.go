@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"strings"
@@ -60,16 +61,20 @@ func (n local) stateHashes(ctx context.Context) (hashes []admin.StateHash, err e
 	ids, err := onLoop(ctx, n.node, n.core.Steward.Queues)
 	for _, id := range append(ids, ident.MetaGroup) {
 		var h admin.StateHash
-		encode, err := onLoop(ctx, n.node, func() func() []byte {
-			label, applied, encode := n.core.Raft.FreezeState(id)
+		parts, err := onLoop(ctx, n.node, func() iter.Seq[[]byte] {
+			label, applied, parts := n.core.Raft.FreezeState(id)
 			h = admin.StateHash{Group: id, VHost: label.VHost, Queue: label.Name, Applied: applied}
-			return encode
+			return parts
 		})
 		if err != nil {
 			return nil, err
 		}
-		if encode != nil {
-			h.SHA256 = fmt.Sprintf("%x", sha256.Sum256(queue.SpelledOut(encode())))
+		if parts != nil {
+			sum := sha256.New()
+			for part := range parts {
+				sum.Write(queue.SpelledOut(part))
+			}
+			h.SHA256 = fmt.Sprintf("%x", sum.Sum(nil))
 			hashes = append(hashes, h)
 		}
 	}

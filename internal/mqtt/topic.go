@@ -156,3 +156,35 @@ func LiteralPrefix(bindingKey string) (prefix string, isExact bool) {
 	}
 	return bindingKey, true
 }
+
+// NextCandidate takes a routing key that a binding key does not match. It returns a greater one, such that none between the two matches.
+// That passes over all keys that share a level which cannot match. It fails if no greater key matches.
+func NextCandidate(bindingKey, key string) (_ string, exists bool) {
+	shared := 0 // the length of the levels of key that match, with their dots
+	for wanted := range strings.SplitSeq(bindingKey, ".") {
+		if wanted == "#" || shared > len(key) {
+			return key + "\x00", true
+		}
+		word, _, _ := strings.Cut(key[shared:], ".")
+		switch least := key[:shared] + wanted; {
+		case wanted == "*" || wanted == word:
+			shared += len(word) + 1
+		case key < least:
+			return least, true
+		case key < least+".":
+			return least + ".", true
+		default:
+			return afterAllUnder(key[:shared])
+		}
+	}
+	if shared > len(key) {
+		return key + "\x00", true // It is hidden.
+	}
+	return afterAllUnder(key[:shared])
+}
+
+// afterAllUnder returns the least key that is greater than all which begin with some whole levels.
+func afterAllUnder(levels string) (_ string, exists bool) {
+	stem, hasLevel := strings.CutSuffix(levels, ".")
+	return stem + string(rune('.'+1)), hasLevel
+}

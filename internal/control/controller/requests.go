@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/meta/protocol"
 	"github.com/drover-mq/drover/internal/net/peer"
@@ -43,6 +44,7 @@ type answerer struct {
 	chronicle *chronicle
 
 	lookups, largeGrants, pages lookups
+	searches                    searches
 	// patterns are those of the wills' authors.
 	patterns auth.Cache
 
@@ -160,7 +162,7 @@ func (a *answerer) read(q asked) {
 	case protocol.RollCall:
 		a.answer(q, request.Roll.Answer(a.state))
 	case protocol.Retained:
-		a.lookups.add(func() { a.answer(q, request.Retained.Answer(a.state)) })
+		a.searches.add(q)
 	case protocol.Deleted:
 		a.answer(q, a.state.DeletedSpans(request.Groups))
 	case protocol.Drains:
@@ -377,8 +379,13 @@ func (a *answerer) answer(q asked, body any)        { a.reply(q, protocol.Reply{
 func (a *answerer) refuse(q asked, err *meta.Error) { a.reply(q, protocol.Reply{Err: err}) }
 
 func (a *answerer) reply(q asked, reply protocol.Reply) {
+	a.sendReply(q, q.encode(reply, a.state.Upgrade.Active))
+}
+
+// encode may be called on any goroutine.
+func (q asked) encode(reply protocol.Reply, raised version.Number) []byte {
 	reply.ID = q.request.ID
-	a.sendReply(q, meta.Encode(protocol.ToFeed{Reply: &reply, Raised: a.state.Upgrade.Active}))
+	return meta.Encode(protocol.ToFeed{Reply: &reply, Raised: raised})
 }
 
 func (a *answerer) sendReply(q asked, msg []byte) {
@@ -407,7 +414,7 @@ func (a *answerer) answerOffLoop(q asked, build func() any, then ...func()) {
 		if !isEncoded {
 			body = meta.Encode(built)
 		}
-		msg = meta.Encode(protocol.ToFeed{Reply: &protocol.Reply{ID: q.request.ID, Body: body}, Raised: raised})
+		msg = q.encode(protocol.Reply{Body: body}, raised)
 	}, func() {
 		a.sendReply(q, msg)
 		for _, f := range then {

@@ -19,10 +19,6 @@ const (
 	retainedBytesMax = 128 << 20
 	// retainedItemBytes is the memory of one beside the message and its key.
 	retainedItemBytes = 400
-	// A page ends with the message that takes it to one of these. The last bounds the keys that it looks at.
-	retainedPageItems = 128
-	retainedPageBytes = 128 << 10
-	retainedPageSteps = 4096
 )
 
 // retained has a vhost's retained messages of MQTT, by routing key.
@@ -121,56 +117,4 @@ func checkRoomToRetain(s *State, v *vhost, vhost string, m amqp.Message) *Error 
 		return Errorf(Precondition, "the retained messages of vhost '%s' take %d MiB, which is all that they may. Clear some (%w)", vhost, v.retained.bytes>>20, health.CatalogMemory)
 	}
 	return cmp.Or(CheckRetainedSize(m, s.Upgrade.Active), s.checkRoom(v, vhost))
-}
-
-// RetainedQuery asks for the next page of the retained messages that match some filters, one filter after another.
-type RetainedQuery struct {
-	VHost   string
-	Filters []Subscription
-	// From is the first key to look at for the first filter.
-	From string `cbor:",omitempty"`
-	// ShowsAll takes every key for a match, for a backup.
-	ShowsAll bool `cbor:",omitempty"`
-}
-
-// RetainedPage answers a RetainedQuery. Next is nil in the last page.
-type RetainedPage struct {
-	Matches []RetainedMatch `cbor:",omitempty"`
-	Next    *RetainedQuery  `cbor:",omitempty"`
-}
-
-// RetainedMatch is a message, and the QoS of the filter that it matches.
-type RetainedMatch struct {
-	_       struct{} `cbor:",toarray"`
-	Message amqp.Message
-	QoS     byte
-}
-
-// Answer reads the state.
-func (q RetainedQuery) Answer(s *State) (page RetainedPage) {
-	v, steps, bytes := s.VHosts.vhosts[q.VHost], 0, 0
-	for ; v != nil && len(q.Filters) > 0; q.Filters, q.From = q.Filters[1:], "" {
-		filter := q.Filters[0]
-		prefix, isExact := mqtt.LiteralPrefix(filter.Key)
-		messages := v.retained.messages.Root().Iterator()
-		messages.SeekLowerBound([]byte(max(prefix, q.From)))
-		for key, m, ok := messages.Next(); ok && mayMatch(key, prefix, isExact); key, m, ok = messages.Next() {
-			if steps++; steps > retainedPageSteps || bytes >= retainedPageBytes || len(page.Matches) >= retainedPageItems {
-				q.From = string(key)
-				page.Next = &q
-				return page
-			}
-			if q.ShowsAll || mqtt.Matches(filter.Key, string(key)) {
-				page.Matches, bytes = append(page.Matches, RetainedMatch{Message: m, QoS: filter.QoS}), bytes+len(m)
-			}
-		}
-	}
-	return page
-}
-
-func mayMatch(key []byte, prefix string, isExact bool) bool {
-	if !isExact && len(key) > len(prefix) {
-		key = key[:len(prefix)]
-	}
-	return string(key) == prefix
 }

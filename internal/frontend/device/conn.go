@@ -121,6 +121,7 @@ func (h *Hub) Connect(w Wire, b *broker.Conn, hello *mqtt.Connect) *Conn {
 		c.client.Name = "drover-" + h.randomText() + h.randomText()
 	}
 	c.session = session{conn: c, isClean: hello.IsClean}
+	c.deliveries.pageMemory = h.pages.Holder(hello.VHost)
 	b.SetClientID(c.client.Name)
 	c.channel = b.OpenSession(c)
 	c.begunAt = min(h.loop.Now()-w.Age(), b.EarliestSentAt())

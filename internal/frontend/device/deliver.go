@@ -1,9 +1,7 @@
 package device
 
 import (
-	"math"
-
-	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/base/traffic"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
@@ -31,6 +29,7 @@ type deliveries struct {
 	// A page of retained messages is the only one until it has been written and acknowledged. pageAwaits counts both.
 	pageAwaits int
 	afterPage  func()
+	pageMemory fair.Holder
 	// readings wait for the retained messages of earlier subscriptions.
 	readings       []meta.RetainedQuery
 	waitingFilters int // of those
@@ -138,92 +137,5 @@ func (c *Conn) acknowledge(id uint16) {
 		ds.pageAdvanced()
 	default:
 		c.channel.Settle(tag, false, broker.Ack)
-	}
-}
-
-// sendRetained ends a SUBSCRIBE. The SUBACK waits for the first page, so that it covers nothing that its client publishes next.
-// done does not wait for the others, nor for the client, whose acks may be behind packets that wait for done.
-func (c *Conn) sendRetained(filters []meta.Subscription, subAck []byte, done func()) {
-	ds, query := &c.deliveries, meta.RetainedQuery{VHost: c.client.VHost, Filters: filters}
-	answer := func() {
-		c.answer(subAck)
-		done()
-	}
-	switch {
-	case len(filters) == 0 || c.isLeaving():
-		answer()
-		ds.holds--
-		c.releaseHeld()
-	case !ds.isReading:
-		ds.isReading = true
-		c.readRetained(query, answer)
-	case ds.waitingFilters+len(filters) <= meta.SubscriptionsMax:
-		ds.readings, ds.waitingFilters = append(ds.readings, query), ds.waitingFilters+len(filters)
-		answer()
-	default:
-		c.fail(errUnread)
-		done()
-	}
-}
-
-var errUnread = amqp.Errorf(amqp.PreconditionFailed, "the client goes on subscribing, and does not acknowledge the retained messages that it has been sent").AsMistake()
-
-func (c *Conn) readRetained(q meta.RetainedQuery, first func()) {
-	ds := &c.deliveries
-	c.hub.metadata.Retained(q, func(page *meta.RetainedPage, err error) {
-		if err != nil {
-			c.failSession(fromMetadata(err))
-		}
-		if first(); c.isLeaving() || err != nil {
-			return
-		}
-		ds.afterPage = c.readNextRetained
-		if next := page.Next; next != nil {
-			ds.afterPage = func() { c.readRetained(*next, func() {}) }
-		}
-		c.sendPage(page.Matches)
-		if page.Next == nil {
-			ds.holds--
-			c.releaseHeld()
-		}
-	})
-}
-
-func (c *Conn) readNextRetained() {
-	ds := &c.deliveries
-	if len(ds.readings) == 0 {
-		ds.readings, ds.isReading = nil, false
-		return
-	}
-	next := ds.readings[0]
-	ds.readings, ds.waitingFilters = ds.readings[1:], ds.waitingFilters-len(next.Filters)
-	c.readRetained(next, func() {})
-}
-
-func (c *Conn) sendPage(matches []meta.RetainedMatch) {
-	ds := &c.deliveries
-	ds.pageAwaits = 1
-	if len(matches) == 0 {
-		ds.pageAdvanced()
-		return
-	}
-	for _, m := range matches {
-		label := mqtt.Label{IsRetained: true}
-		if min(m.QoS, mqtt.QoSOf(m.Message)) == 1 {
-			ds.lastRetainedID = ds.lastRetainedID%(math.MaxUint16-queueIDs) + 1
-			label.ID = queueIDs + ds.lastRetainedID
-			ds.noteUnacked(label.ID, 0)
-			ds.pageAwaits++
-		}
-		c.SendMessage(broker.Delivery{Message: m.Message}, label)
-	}
-	c.AfterSending(ds.pageAdvanced)
-}
-
-func (ds *deliveries) pageAdvanced() {
-	if ds.pageAwaits--; ds.pageAwaits == 0 {
-		then := ds.afterPage
-		ds.afterPage = nil
-		then()
 	}
 }

@@ -127,6 +127,7 @@ func (c *Conn) End(isEvicted bool) {
 	}
 	c.hasEnded, c.isEvicted, c.state = true, isEvicted, max(c.state, lingering)
 	c.deliveries.held = nil
+	c.deliveries.pageMemory.Reset()
 	c.Resume()
 }
 

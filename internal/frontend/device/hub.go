@@ -11,11 +11,13 @@
 package device
 
 import (
+	"cmp"
 	"log/slog"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -65,6 +67,9 @@ type Hub struct {
 	// urges tells a node that acks wait for one of its wills.
 	urges *inquiry.Desk[meta.Owner, struct{}]
 
+	// pages is the memory of retained messages on their way to clients.
+	pages *fair.Account
+
 	sessionExpiry time.Duration
 	// A connection of this run is in conns until it has closed, and then in errands until the metadata has forgotten it.
 	conns   map[uint64]*Conn
@@ -103,10 +108,11 @@ type Stats struct {
 	Takeovers, Wills uint64
 }
 
-// NewHub returns a hub that does nothing until Start.
-func NewHub(l loop.Loop, b *broker.Broker, metadata Metadata, mesh *peer.Mesh, self meta.Run, log *slog.Logger) *Hub {
+// NewHub returns a hub that does nothing until Start. pageBytesMax is as for Resize, and zero means a default.
+func NewHub(l loop.Loop, b *broker.Broker, metadata Metadata, mesh *peer.Mesh, self meta.Run, pageBytesMax int64, log *slog.Logger) *Hub {
 	h := &Hub{loop: l, broker: b, metadata: metadata, self: self, log: log, conns: map[uint64]*Conn{}, errands: map[meta.Owner]*errand{}}
 	h.downSince, h.sending = map[meta.Run]time.Duration{}, map[string]int{}
+	h.pages = fair.NewAccount(cmp.Or(pageBytesMax, 256<<20), 0)
 	h.urges = inquiry.New(l, mesh, peer.Wills, func(o meta.Owner, _ func(struct{})) { h.urged(o) })
 	h.desk = inquiry.New(l, mesh, peer.Devices, func(p meta.Predecessor, reply func(progress)) {
 		if p.Sender != self {
@@ -126,6 +132,9 @@ func NewHub(l loop.Loop, b *broker.Broker, metadata Metadata, mesh *peer.Mesh, s
 	})
 	return h
 }
+
+// Resize bounds the retained messages that clients have yet to be sent.
+func (h *Hub) Resize(pageBytesMax int64) { h.pages.SetLimit(pageBytesMax) }
 
 // Start is for a node that takes MQTT's clients. It then also sends the wills of nodes that have failed.
 func (h *Hub) Start(sessionExpiry time.Duration) {

@@ -65,6 +65,7 @@ func PlanMemory(limitBytes int64) MemoryPlan {
 func (c *Core) Resize(p MemoryPlan) {
 	c.Sessions.Resize(session.Limits{SendingBytes: p.Sending, ReceivingBytes: p.Receiving})
 	c.Broker.Resize(p.FanOut, p.Standing, p.replies(), p.Incoming)
+	c.Devices.Resize(p.replies())
 	c.Queues.Resize(p.Reading, p.Lines, p.IDs, p.Waiting, p.Copies)
 	c.Raft.SetPendingBytesMax(p.Logging)
 }

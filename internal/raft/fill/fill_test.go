@@ -285,9 +285,8 @@ func TestACopyThatStoppedAtADamagedEntryGoesOn(t *testing.T) {
 	}
 }
 
-// The others committed that checkpoint without the copy, so it is a snapshot like any other.
-func TestACopyThatAdoptsACheckpointBeyondItsLogHelpsToCommitNothingUntilItIsWhole(t *testing.T) {
-	c := newCluster(t, 1)
+// checkpointPastDamage stops b, damages an entry that it has yet to checkpoint, and has the others go well beyond that.
+func (c *cluster) checkpointPastDamage() {
 	c.publish(1)
 	c.publish(1)
 	c.RunFor(100 * time.Millisecond)
@@ -296,6 +295,12 @@ func TestACopyThatAdoptsACheckpointBeyondItsLogHelpsToCommitNothingUntilItIsWhol
 	c.RunFor(3 * time.Second)
 	c.turnOver(100)
 	c.RunFor(3 * time.Second)
+}
+
+// The others committed that checkpoint without the copy, so it is a snapshot like any other.
+func TestACopyThatAdoptsACheckpointBeyondItsLogHelpsToCommitNothingUntilItIsWhole(t *testing.T) {
+	c := newCluster(t, 1)
+	c.checkpointPastDamage()
 	c.b.limit = 100 << 10
 	c.start(c.b)
 	c.await("its stopping", time.Second, c.b.replica().AwaitsRepair)

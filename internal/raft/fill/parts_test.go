@@ -11,14 +11,7 @@ func TestACopyThatStoppedAtADamagedEntryAdoptsACheckpointInParts(t *testing.T) {
 	for seed := range uint64(10) {
 		c := newCluster(t, seed)
 		c.a.queue.paddingBytes, c.c.queue.paddingBytes = 100<<10, 100<<10
-		c.publish(1)
-		c.publish(1)
-		c.RunFor(100 * time.Millisecond)
-		c.crash(c.b)
-		c.rot(c.b, backlogBlocks+backlogEntries, 100)
-		c.RunFor(3 * time.Second)
-		c.turnOver(100)
-		c.RunFor(3 * time.Second)
+		c.checkpointPastDamage()
 		c.a.replica().ShedLog()
 		c.c.replica().ShedLog()
 		c.RunFor(time.Second)

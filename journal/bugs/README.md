@@ -65,6 +65,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [console-misleads-in-four-places](console-misleads-in-four-places.md) | The console denied drops, forgot a good login, and made two poor comparisons |
 | [restore-loses-keys-in-silence](restore-loses-keys-in-silence.md) | A restore could give messages to a queue that lacked the policy for their keys |
 | [migrate-ends-too-soon](migrate-ends-too-soon.md) | `migrate` exited with 0 beside RabbitMQ's delayed exchanges, and after a late limit on the way back |
+| [status-shows-no-bytes-left-in-a-move](status-shows-no-bytes-left-in-a-move.md) | Status could say for a second that no bytes were left while small backlogs were moving |
 | [new-words-split-the-metadata](new-words-split-the-metadata.md) | An error's new words made the metadata's copies differ in a mixed cluster |
 | [sick-link-loses-its-warning](sick-link-loses-its-warning.md) | A node with a capped link lost its warning when it came back from being down |
 | [bad-input-is-misread](bad-input-is-misread.md) | A limit of `null` was imported as 0, and keys in other forms got a misleading error |

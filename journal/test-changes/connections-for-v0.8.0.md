@@ -10,3 +10,8 @@
 ## `figures.js` of the console
 
 It required the words "at least 0" for a count of blocked keys that is only a bound. Those words were reported as a fault, so it now requires "not known yet".
+
+## `TestAQueueThatIsLedFromOutsideItsGroupGetsAPlacementOfItsOwn`
+
+It is new in this release, and failed once another change had shifted its nodes' IDs. The plan then chose the outside leader as the group's new member, so the queue rightly stayed in its group.
+The scene now drains that leader too, so that it stays outside. It still fails without its fix.

@@ -219,7 +219,7 @@ func TestAQueueThatIsLedFromOutsideItsGroupGetsAPlacementOfItsOwn(t *testing.T) 
 	g.leader, g.term = outsider, g.term+1
 	outsider.feed.Changed(g.id)
 	g.waits = true
-	r.metaLeader().do(meta.Drain{Selection: named(r.byID[record.Desired[0]].name)})
+	r.metaLeader().do(meta.Drain{Selection: named(r.byID[record.Desired[0]].name, outsider.name)}) // Otherwise the plan may bring the outsider into the group.
 	r.until("the queue has left its group", 10*time.Second, func() bool { return !r.describeQueue("q1").Record.IsGrouped() })
 	g.waits = false
 	r.converge(time.Minute)

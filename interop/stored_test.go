@@ -176,3 +176,25 @@ func TestRetainedMessagesFollowTheSourceUntilADeviceHasMoved(t *testing.T) {
 		wantEqual(t, topic, to.retained(t, topic), want)
 	}
 }
+
+func TestTheWayBackReplacesTheRetainedMessagesThatStayedAndNamesThoseInDoubt(t *testing.T) {
+	t.Parallel()
+	a, b := startStore(t), startStore(t)
+	a.retain(t, "changed", "unlock")
+	a.retain(t, "cleared", "unlock")
+	startMover(t, a.side, b.side).finish(t, 0)
+	b.retain(t, "changed", "lock")
+	b.retain(t, "cleared", "")
+	startMover(t, b.side, a.side).finish(t, 0)
+	wantEqual(t, "what is back", a.retained(t, "changed")+a.retained(t, "cleared"), "lock")
+
+	a.retain(t, "cleared", "unlock")
+	a.retain(t, "both", "here")
+	b.retain(t, "both", "there")
+	for range 2 {
+		wantEqual(t, "the topic in doubt is named", strings.Contains(startMover(t, b.side, a.side).finish(t, 3).LeftBehind[0], `"both"`), true)
+	}
+	a.retain(t, "both", "")
+	startMover(t, b.side, a.side).finish(t, 0)
+	wantEqual(t, "in the end", a.retained(t, "cleared")+" "+a.retained(t, "both"), "unlock there")
+}

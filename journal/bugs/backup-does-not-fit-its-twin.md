@@ -20,4 +20,8 @@ The command reads a file of over 1 MiB itself, and sends the node the steps of t
 
 ## Cost
 
-The command takes the memory that the node took. A restore into a smaller cluster can fill its catalog to 1.27 times the bound, where it stopped at the bound. The room and the gap need cluster version 7.
+The command takes the memory that the node took. A restore into a smaller cluster can fill its catalog to 1.27 times the bound, where it stopped at the bound. The steps, the room and the gap need cluster version 7.
+
+## Attack
+
+An independent check found two bugs of the fix. A large file that replaced the importing user locked its own next step out, so that user now comes last: `TestALargeImportReplacesItsOwnLoginLast`. And the command did not recognise the 404 of a node of v0.7.0. It now sends steps only under cluster version 7: `TestAClusterOfThePreviousVersionIsSentALargeFileWhole`.

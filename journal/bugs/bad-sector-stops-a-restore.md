@@ -17,3 +17,7 @@ EIO and EBADMSG count too, also for a summary. Under `--accept-loss`, so does an
 ## Test
 
 `backup`: `TestALossyRestorePassesOverABadSector`.
+
+## Attack
+
+An independent check rotted the inode of one old pack, and every command failed as it listed the folder. Such a file is now listed without a size, which makes only its own backups damaged: `TestARottenInodeHidesNoOtherObject`.

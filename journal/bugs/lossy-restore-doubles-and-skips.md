@@ -21,3 +21,7 @@ With `--accept-loss` a restore first finds all the damage of a queue, and keeps 
 ## Cost
 
 Such a restore reads the backup twice. To get the mended messages one must start over, which repeats the others. We did not count unreadable messages instead, since a lost page of a backlog does not say how many it had.
+
+## Attack
+
+An independent check lost all the messages of some small queues. They got no receipt, so the record called them filled, and a repeat exited with 0 without them. The record now has a stage for a queue that was passed over, and a repeat fills it: `TestARepeatFillsAQueueThatALossyRestoreLeftEmpty`. Before cluster version 7 that stage is lost for a queue that can expire.

@@ -21,3 +21,7 @@ Between Drovers the mover copies them, and follows their changes. From or to Rab
 ## Cost
 
 A move from any RabbitMQ that listens for MQTT needs a `--skip` to exit with 0. The target keeps a record with each topic that was brought.
+
+## Attack
+
+An independent check moved back from the target. The first fix took the messages that had stayed at the old source for newer ones, kept them, and exited with 0. Those that the other cluster once took are now replaced or cleared. Any other message that differs before the first copy is named, with exit code 3: `TestTheWayBackReplacesTheRetainedMessagesThatStayedAndNamesThoseInDoubt`.

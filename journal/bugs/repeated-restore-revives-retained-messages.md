@@ -20,4 +20,8 @@ The record of a restore counts how far each vhost's retained messages have come,
 
 ## Cost
 
-It needs cluster version 7. A repeat with `--overwrite-definitions` no longer replaces them, unless it has `--again` too.
+It needs cluster version 7.
+
+## Attack
+
+An independent check found that the first fix counted a message which it had kept out as restored, so a repeat with `--overwrite-definitions` replaced nothing. The record now has a second count for that: `TestARestoreThatOverwritesReplacesOnceWhatAPlainOneHasKept`.

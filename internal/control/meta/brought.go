@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"bytes"
 	"cmp"
 
 	"github.com/cespare/xxhash/v2"
@@ -16,11 +17,15 @@ import (
 const broughtField = "x-drover-brought-from"
 
 // BringRetained takes over the retained messages of another cluster. An empty body says that its key has none any more.
-// It needs version.Seventh. Its answer has, as the Ticket, the number of keys that keep a client's message instead.
-// If one found no room, Skipped says why, and the rest is not taken.
+// It needs version.Seventh.
+//
+// Its answer has, as the Ticket, how many it has dealt with. Skipped has the keys of those for which it cannot tell which is newer:
+// this cluster had another before the first was brought. If a message found no room, the reason follows those keys.
 type BringRetained struct {
 	Source, VHost string
 	Messages      []amqp.Message
+	// Taken has, by key, the BroughtSum of what the source once took from this cluster. Such a message is older than the source's.
+	Taken map[string]uint64 `cbor:",omitempty"`
 }
 
 // MoveFrom names the record of what has been brought from a cluster. That is never open, and holds no queue.
@@ -48,23 +53,25 @@ func (c BringRetained) apply(s *State) (Result, *Error) {
 	for _, m := range c.Messages {
 		key, sum := string(m.RoutingKey()), BroughtSum(m)
 		present, exists := v.retained.messages.Get(m.RoutingKey())
+		last, isKnown := brought[key]
+		isClients := exists && !c.hasMarked(present) && (isKnown || c.Taken[key] != BroughtSum(present))
 		switch {
-		case brought[key] == sum:
-		case exists && !c.hasMarked(present):
-			result.Ticket++
+		case isKnown && last == sum:
+		case isClients && !isKnown && sum != 0 && !bytes.Equal(present.Body(), m.Body()):
+			result.Ticket, result.Skipped = result.Ticket+1, append(result.Skipped, key)
+			continue
+		case isClients:
 		case sum == 0:
 			retain(s, v, m)
 		default:
 			if err := cmp.Or(CheckRetainedSize(m, s.Upgrade.Active), s.checkRoom(v, c.VHost)); err != nil {
-				result.Skipped = []string{err.Text}
+				result.Skipped = append(result.Skipped, err.Text)
 				return result, nil
 			}
 			retain(s, v, amqp.NewMessage(string(m.Exchange()), key, m.Header().WithField(broughtField, c.Source), m.Body()))
 		}
 		brought[key] = sum
-		if sum == 0 {
-			delete(brought, key)
-		}
+		result.Ticket++
 	}
 	return result, nil
 }

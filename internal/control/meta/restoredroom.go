@@ -56,7 +56,11 @@ func (c RestoreRetained) apply(s *State) (Result, *Error) {
 	if run == nil {
 		return Result{}, err
 	}
-	next := s.retainedBy(run, c.VHost)
+	had := s.retainedBy(run, c.VHost)
+	next := had.Overwritten
+	if c.KeepsExisting {
+		next = had.Offered
+	}
 	v, err := s.VHosts.vhost(c.VHost)
 	if err != nil {
 		return Result{Ticket: next, Skipped: []string{err.Text}}, nil
@@ -68,7 +72,7 @@ func (c RestoreRetained) apply(s *State) (Result, *Error) {
 	result := Result{Changed: true}
 	for _, m := range c.Messages[min(next-c.From, uint64(len(c.Messages))):] {
 		_, exists := v.retained.messages.Get(m.RoutingKey())
-		if !exists || !c.KeepsExisting {
+		if exists && !c.KeepsExisting || !exists && next >= had.Offered {
 			// The vhost's own bound is left out, since wills can take it past that by any share.
 			if err := cmp.Or(CheckRetainedSize(m, s.Upgrade.Active), s.checkRoom(v, c.VHost)); err != nil {
 				result.Skipped = []string{err.Text}
@@ -78,20 +82,30 @@ func (c RestoreRetained) apply(s *State) (Result, *Error) {
 		}
 		next++
 	}
-	if run.Retained == nil {
-		run.Retained = map[string]uint64{}
+	had.Offered, result.Ticket = max(had.Offered, next), next
+	if !c.KeepsExisting {
+		had.Overwritten = next
 	}
-	run.Retained[c.VHost], result.Ticket = next, next
+	if run.Retained == nil {
+		run.Retained = map[string]RetainedProgress{}
+	}
+	run.Retained[c.VHost] = had
 	return result, nil
 }
 
-// retainedBy counts the retained messages of a vhost that a restore need not bring back.
-func (rs *restores) retainedBy(run *RestoreRun, vhost string) uint64 {
-	count := run.Retained[vhost]
+// RetainedProgress counts the first retained messages of a backup's vhost.
+type RetainedProgress struct {
+	// Offered were stored unless their keys had a message. Overwritten were stored even then.
+	Offered, Overwritten uint64
+}
+
+// retainedBy returns what a restore need not do again in a vhost.
+func (rs *restores) retainedBy(run *RestoreRun, vhost string) RetainedProgress {
+	had := run.Retained[vhost]
 	for _, r := range rs.Restores {
-		if !run.Again && r.Agrees(run.RestoreScope) {
-			count = max(count, r.Retained[vhost])
+		if other := r.Retained[vhost]; !run.Again && r.Agrees(run.RestoreScope) {
+			had = RetainedProgress{max(had.Offered, other.Offered), max(had.Overwritten, other.Overwritten)}
 		}
 	}
-	return count
+	return had
 }

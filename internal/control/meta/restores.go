@@ -67,8 +67,8 @@ type RestoreRun struct {
 	Defines []uint64 `cbor:",omitempty"`
 	// Fills is by the queue that is filled.
 	Fills map[ident.Group]Fill `cbor:",omitempty"`
-	// Retained counts, by vhost, the backup's retained messages that it has dealt with. It needs version.Seventh.
-	Retained map[string]uint64 `cbor:",omitempty"`
+	// Retained is by vhost. It needs version.Seventh.
+	Retained map[string]RetainedProgress `cbor:",omitempty"`
 	// Brought is only in a record of MoveFrom. It has a BroughtSum by vhost and key, and needs version.Seventh.
 	Brought map[string]map[string]uint64 `cbor:",omitempty"`
 
@@ -94,6 +94,8 @@ const (
 	// HasBacklog says that only the messages which were about to leave the queue may be missing.
 	HasBacklog
 	Filled
+	// PassedOver is Filled, but for messages that could not be read. Before version.Seventh an EndRestore makes it Filled.
+	PassedOver
 )
 
 // Fill is a restore's part in one queue.
@@ -330,7 +332,8 @@ func (c EndRestore) apply(s *State) (Result, *Error) {
 	held := run.nextHeld(releasesPerEntry + 1)
 	for _, g := range held[:min(len(held), releasesPerEntry)] {
 		f := run.Fills[g]
-		if f.Holds = false; !c.GivesUp {
+		f.Holds = false
+		if staysLossy := f.Stage == PassedOver && s.Upgrade.Active >= version.Seventh; !c.GivesUp && !staysLossy {
 			f.Stage = Filled
 		}
 		if run.Fills[g] = f; f.Saved == 0 {

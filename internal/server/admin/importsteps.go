@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net/http"
 
-	clusterversion "github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
@@ -15,7 +14,7 @@ const ImportStepPath = "/v1/import/step"
 // ImportStepBytesMax bounds a request there.
 const ImportStepBytesMax = 8 << 20
 
-// ImportStep is one call of a rabbit.Target. An empty one asks only for the version.
+// ImportStep is one call of a rabbit.Target.
 type ImportStep struct {
 	Command      []byte      `cbor:",omitempty"`
 	Redeclare    *meta.Queue `cbor:",omitempty"`
@@ -24,20 +23,18 @@ type ImportStep struct {
 
 // ImportStepAnswer is what that call returns. An import decides by the Refusal's kind how to go on.
 type ImportStepAnswer struct {
-	Version clusterversion.Number
 	Catalog *meta.Definitions
 	Result  meta.Result
 	Refusal *meta.Error
 }
 
 func (s *server) importStep(r *http.Request, step *ImportStep) (answer ImportStepAnswer, err error) {
-	answer.Version = s.metadata.Cluster().Upgrade.Active
 	switch {
 	case step.ReadsCatalog:
 		answer.Catalog, err = s.metadata.Definitions(r.Context(), true)
 	case step.Redeclare != nil:
 		err = s.api.Redeclare(r.Context(), step.Redeclare)
-	case len(step.Command) > 0:
+	default:
 		cmd := importCommand(step.Command, web.User(r).Name)
 		if cmd == nil {
 			return answer, web.Errorf(http.StatusBadRequest, "the body is not what an import sends")

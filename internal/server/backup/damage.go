@@ -9,7 +9,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
+
+	"github.com/drover-mq/drover/internal/server/backup/store"
 )
 
 // Backups share packs. So a verification marks the pack in which it finds damage, and not only the backup that it reads.
@@ -20,7 +21,7 @@ const damageSuffix = ".damaged"
 
 // isLost reports whether the store will not give an object's bytes, however often it is asked. A bad sector is such a case.
 func isLost(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+	return errors.Is(err, fs.ErrNotExist) || store.IsDamage(err)
 }
 
 // needsMarked reports whether it, or one of its packs, has a mark among some objects.
@@ -82,7 +83,7 @@ func (r *Repository) updateMarks(ctx context.Context, s *Summary, isDamaged bool
 
 // isMended reports whether every chunk that a mark lists can be read.
 func (r *Repository) isMended(ctx context.Context, mark string, size int64) bool {
-	data, err := r.store.Get(ctx, dataName(mark), 0, size)
+	data, err := r.store.Get(ctx, dataName(mark), 0, max(size, 0))
 	if err == nil && r.cipher != nil {
 		data, err = r.cipher.Open(nil, nil, data, nil)
 	}

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/drover-mq/drover/internal/frontend/courier"
 	"github.com/drover-mq/drover/internal/queue"
@@ -144,6 +145,28 @@ func TestALossyRestorePassesOverABadSector(t *testing.T) {
 		}
 		if gaps := r.restore(s, RestoreOptions{AcceptLoss: true}).Gaps; !slices.Equal(q.labels(), slices.Delete(all, 1, 2)) || len(gaps) != 1 {
 			t.Errorf("with %v the queue has %v, and the gaps are %v", failure, q.labels(), gaps)
+		}
+	}
+}
+
+func TestARepeatFillsAQueueThatALossyRestoreLeftEmpty(t *testing.T) {
+	for _, settings := range []queue.Settings{{}, {Expires: time.Hour}} {
+		r := newRig(t)
+		q := r.declare("q", settings)
+		want := q.fill("m", 2)
+		s := r.take()
+		q.do(queue.Command{Verb: queue.Purge})
+		mend := r.spoil(s, want...)
+		for range 2 {
+			if gaps := r.restore(s, RestoreOptions{AcceptLoss: true}).Gaps; len(gaps) != 1 || len(r.metadata.OpenRestores()) > 0 {
+				t.Fatalf("the gaps are %v, and these are unfinished: %v", gaps, r.metadata.OpenRestores())
+			}
+		}
+		mend()
+		for range 2 {
+			if gaps := r.restore(s, RestoreOptions{}).Gaps; !slices.Equal(q.labels(), want) || len(gaps) > 0 {
+				t.Fatalf("once the backup is mended the queue has %v, and the gaps are %v", q.labels(), gaps)
+			}
 		}
 	}
 }

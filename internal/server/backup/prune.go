@@ -115,7 +115,7 @@ func (d *Deletion) garbage(objects map[string]int64, buried map[string]bool, sta
 		case has(needed, markedObject(name)):
 			isStillUsed[id] = true
 		default:
-			garbage, d.FreedBytes = append(garbage, dataName(name)), d.FreedBytes+objects[name]
+			garbage, d.FreedBytes = append(garbage, dataName(name)), d.FreedBytes+max(objects[name], 0)
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(buried)) {
@@ -161,7 +161,13 @@ func (r *Repository) remove(ctx context.Context, workers int, d *Deletion, objec
 		return err
 	}
 	garbage, spent := d.garbage(objects, buried, staying)
-	if err := each(ctx, workers, garbage, r.store.Delete); err != nil {
+	err = each(ctx, workers, garbage, func(ctx context.Context, name string) error {
+		if err := r.store.Delete(ctx, name); !isLost(err) { // Only a repair of the file system removes a rotten inode.
+			return err
+		}
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	return each(ctx, workers, spent, r.store.Delete)

@@ -76,7 +76,7 @@ func (r *restoring) plan(t *target, past pastFill, resumed *meta.RestoreRun) {
 	// A repeat of --again does not start over what that restore has begun on, or another has filled since.
 	// But a restore of one queue has had its end once that is filled, even if it still waits for a route.
 	t.isAgain = r.Again || resumed != nil && resumed.Again
-	isResumed := isRecorded && past.Again && (past.Stage != meta.Filled || past.run.Open && past.run.Queue == "")
+	isResumed := isRecorded && past.Again && (past.Stage < meta.Filled || past.run.Open && past.run.Queue == "")
 	isNewer := isRecorded && resumed != nil && past.run.Number > resumed.Number
 	startsOver := (r.Again || t.isAgain && past.run != resumed) && !isResumed && !isNewer
 	t.isAgain = t.isAgain || isResumed
@@ -138,7 +138,11 @@ func (r *restoring) noteFills(ctx context.Context, targets []*target, releases b
 	for batch := range slices.Chunk(targets, fillsPerCommand) {
 		fills := map[ident.Group]meta.Fill{}
 		for _, t := range batch {
-			fills[t.Group] = meta.Fill{Saved: t.saved.Group, StaleTerm: t.staleTerm, Stage: t.stage, Again: t.isAgain}
+			stage := t.stage
+			if t.hasLoss && stage == meta.Filled {
+				stage = meta.PassedOver
+			}
+			fills[t.Group] = meta.Fill{Saved: t.saved.Group, StaleTerm: t.staleTerm, Stage: stage, Again: t.isAgain}
 		}
 		if _, err := r.Cluster.Record(ctx, meta.NoteFills{Number: r.number, Fills: fills, Releases: releases}); err != nil {
 			return err

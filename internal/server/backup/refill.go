@@ -180,6 +180,7 @@ func (f *refill) sendUntil(ctx context.Context, saved *reader, isEnd func(queue.
 	switch {
 	case saved.damage == nil:
 	case f.AcceptLoss && !saved.hasNewDamage:
+		f.target.hasLoss = true
 		f.gaps.add(saved.gap())
 	default:
 		f.fail(f.target, fmt.Sprintf("it stopped after %d messages, since the backup is %v. Repeat it with --accept-loss to pass over what cannot be read", f.next, saved.damage))

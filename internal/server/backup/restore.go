@@ -111,7 +111,9 @@ type target struct {
 	// unixMillis is when it became still.
 	unixMillis int64
 	// lost is as in reader, and is filled only under AcceptLoss.
-	lost map[int]error
+	// hasLoss says that this run has passed over some of its messages. No receipt shows that if it sent none after them.
+	lost    map[int]error
+	hasLoss bool
 	// isStillClosed says that it stands in for a closed queue which the cluster still has.
 	isStillClosed bool
 	// isRecovered says that it has lost entries at some time.
@@ -432,6 +434,9 @@ func (r *restoring) end(ctx context.Context) error {
 			return err
 		}
 		return r.noteFills(ctx, where(r.targets, func(t *target) bool { return t.exists() && !t.isUnfinished() }), true)
+	}
+	if err := r.noteFills(ctx, where(r.targets, func(t *target) bool { return t.exists() && t.hasLoss }), true); err != nil {
+		return err
 	}
 	return endRestore(ctx, r.Cluster, meta.EndRestore{Number: r.number})
 }

@@ -104,3 +104,17 @@ func TestARestoreEndsAlthoughRetainedMessagesFindNoRoom(t *testing.T) {
 		t.Errorf("the repeat has left %q, with the gaps %v", r.retainedBodies(), gaps)
 	}
 }
+
+func TestARestoreThatOverwritesReplacesOnceWhatAPlainOneHasKept(t *testing.T) {
+	r := newRig(t)
+	r.active = version.Seventh
+	r.retain("config", "good")
+	saved := r.take()
+	r.retain("config", "bad")
+	r.restore(saved, RestoreOptions{})
+	for _, want := range []string{"good", "later"} {
+		r.restore(saved, RestoreOptions{OverwriteDefinitions: true})
+		r.want(r.retainedBodies(), "["+want+"]")
+		r.retain("config", "later")
+	}
+}

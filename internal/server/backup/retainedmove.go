@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -13,12 +15,10 @@ import (
 // RetainedMove keeps one cluster's retained messages up with another's, for `drover migrate`. See meta.BringRetained.
 type RetainedMove struct {
 	From, To Cluster
-	// Kept counts the topics that have kept a message which was published at the target.
-	Kept int
 
 	source string
-	// brought is as in the target's record. It is nil until that has been read.
-	brought map[string]map[string]uint64
+	// brought is as in the target's record. It is nil until that has been read. taken is the source's record of a move the other way.
+	brought, taken map[string]map[string]uint64
 }
 
 // Update sends what has changed in a vhost of the source. It returns how many that has, and why the target lacks some, if it does.
@@ -33,25 +33,41 @@ func (m *RetainedMove) Update(ctx context.Context, vhost string) (count int, ref
 	if m.brought[vhost] == nil {
 		m.brought[vhost] = map[string]uint64{}
 	}
-	for rest := changesSince(m.brought[vhost], messages); len(rest) > 0; {
+	var disputed []string
+	for rest := changesSince(m.brought[vhost], m.taken[vhost], messages); len(rest) > 0; {
 		batch := firstBatch(rest)
-		for _, message := range batch { // If no answer comes, the target may have either form.
-			m.brought[vhost][string(message.RoutingKey())] = unknownSum
-		}
-		result, err := m.To.Record(ctx, meta.BringRetained{Source: m.source, VHost: vhost, Messages: batch})
+		result, err := m.send(ctx, vhost, batch)
 		if err != nil {
 			return 0, "", err
 		}
-		m.Kept += int(result.Ticket)
-		if len(result.Skipped) > 0 {
-			return len(messages), result.Skipped[0], nil
+		if int(result.Ticket) < len(batch) {
+			return len(messages), result.Skipped[len(result.Skipped)-1], nil
 		}
-		for _, message := range batch {
-			m.brought[vhost][string(message.RoutingKey())] = meta.BroughtSum(message)
-		}
-		rest = rest[len(batch):]
+		disputed, rest = append(disputed, result.Skipped...), rest[len(batch):]
 	}
-	return len(messages), "", nil
+	if len(disputed) > 0 {
+		refusal = fmt.Sprintf("the target has others for %d routing keys, such as %q, and nothing tells which are newer. Clear the older ones, at either broker", len(disputed), disputed[0])
+	}
+	return len(messages), refusal, nil
+}
+
+// send notes in brought what the target has dealt with.
+func (m *RetainedMove) send(ctx context.Context, vhost string, batch []amqp.Message) (meta.Result, error) {
+	brought, cmd := m.brought[vhost], meta.BringRetained{Source: m.source, VHost: vhost, Messages: batch, Taken: map[string]uint64{}}
+	for _, message := range batch {
+		key := string(message.RoutingKey())
+		brought[key] = unknownSum // If no answer comes, the target may have either form.
+		if sum := m.taken[vhost][key]; sum != 0 {
+			cmd.Taken[key] = sum
+		}
+	}
+	result, err := m.To.Record(ctx, cmd)
+	for _, message := range batch[:result.Ticket] {
+		if key := string(message.RoutingKey()); !slices.Contains(result.Skipped, key) {
+			brought[key] = meta.BroughtSum(message)
+		}
+	}
+	return result, err
 }
 
 // unknownSum is the meta.BroughtSum of no message.
@@ -61,24 +77,37 @@ func (m *RetainedMove) recall(ctx context.Context, vhost string) error {
 	if m.brought != nil {
 		return nil
 	}
-	catalog, err := m.From.Queues(ctx, Query{VHost: vhost, Name: meta.QuarantineQueue}) // Only the cluster's ID is wanted.
+	identify := Query{VHost: vhost, Name: meta.QuarantineQueue} // Only the cluster's ID is wanted.
+	source, sourceErr := m.From.Queues(ctx, identify)
+	target, targetErr := m.To.Queues(ctx, identify)
+	err := cmp.Or(sourceErr, targetErr)
+	if err == nil {
+		m.source = source.Cluster
+		m.taken, err = broughtFrom(ctx, target.Cluster, m.From)
+	}
+	if err == nil {
+		m.brought, err = broughtFrom(ctx, source.Cluster, m.To)
+	}
+	return err
+}
+
+func broughtFrom(ctx context.Context, source string, to Cluster) (map[string]map[string]uint64, error) {
+	runs, err := to.Records(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	runs, err := m.To.Records(ctx)
-	if err != nil {
-		return err
+	brought := map[string]map[string]uint64{}
+	for _, run := range where(runs, func(run *meta.RestoreRun) bool { return run.RestoreScope == meta.MoveFrom(source) }) {
+		maps.Copy(brought, run.Brought)
 	}
-	m.source, m.brought = catalog.Cluster, map[string]map[string]uint64{}
-	for _, run := range where(runs, func(run *meta.RestoreRun) bool { return run.RestoreScope == meta.MoveFrom(m.source) }) {
-		maps.Copy(m.brought, run.Brought)
-	}
-	return nil
+	return brought, nil
 }
 
 // changesSince begins with an empty message for each key that has been cleared, since those make room.
-func changesSince(brought map[string]uint64, present []amqp.Message) (changes []amqp.Message) {
-	cleared := maps.Clone(brought)
+func changesSince(brought, taken map[string]uint64, present []amqp.Message) (changes []amqp.Message) {
+	cleared := map[string]uint64{}
+	maps.Copy(cleared, taken)
+	maps.Copy(cleared, brought)
 	for _, m := range present {
 		delete(cleared, string(m.RoutingKey()))
 	}

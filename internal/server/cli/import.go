@@ -6,7 +6,9 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/server/admin"
 	"github.com/drover-mq/drover/internal/server/admin/rabbit"
@@ -20,41 +22,69 @@ const wholeFileBytesMax = web.BodyBytesMax
 // importFile adds a file's definitions to Drover, or to one vhost of it. It reads a large file itself and sends the parts,
 // since a cluster holds far more than one node could read at once.
 func (c *client) importFile(ctx context.Context, vhost string, file json.RawMessage) (doc rabbit.Imported, _ error) {
-	sendWhole := func() error { return c.call(ctx, http.MethodPost, apiPath("definitions", vhost), file, &doc) }
-	if len(file) <= wholeFileBytesMax {
-		err := sendWhole()
+	var active version.Number
+	if len(file) > wholeFileBytesMax {
+		status, err := c.briefStatus(ctx)
+		if err != nil {
+			return doc, err
+		}
+		active = status.Version.Active
+	}
+	if active < version.Seventh { // The file is small, or the node may be of a release that takes no steps.
+		err := c.call(ctx, http.MethodPost, apiPath("definitions", vhost), file, &doc)
 		return doc, err
 	}
-	first, err := c.importStep(ctx, admin.ImportStep{})
-	if refusedWith(err, web.CodeNotFound) { // It is a node of v0.7.0, before its turn in an upgrade.
-		err = sendWhole()
-		return doc, err
-	}
-	if err == nil && vhost != "" {
-		err = c.get(ctx, apiPath("vhosts", vhost), nil)
-	}
-	if err != nil {
-		return doc, err
-	}
-	sections, err := web.Members(file)
-	if err == nil {
-		doc, err = rabbit.Import(ctx, sections, vhost, rabbit.Target{
-			Version: first.Version,
-			Catalog: func() (*meta.Definitions, error) {
-				answer, err := c.importStep(ctx, admin.ImportStep{ReadsCatalog: true})
-				return answer.Catalog, err
-			},
-			Do: func(cmd meta.Command) (meta.Result, error) { return c.importCommand(ctx, cmd) },
-			Redeclare: func(q *meta.Queue) error {
-				_, err := c.importStep(ctx, admin.ImportStep{Redeclare: q})
-				return err
-			},
-		})
-	}
+	doc, err := c.importInSteps(ctx, vhost, file, active)
 	if meta.KindOf(err) != 0 {
 		return doc, c.judge(web.AsError(err))
 	}
 	return doc, err
+}
+
+// importInSteps replaces the user as whom it runs last, since every step needs that one's password.
+func (c *client) importInSteps(ctx context.Context, vhost string, file json.RawMessage, active version.Number) (rabbit.Imported, error) {
+	sections, err := web.Members(file)
+	if err == nil && vhost != "" {
+		err = c.get(ctx, apiPath("vhosts", vhost), nil)
+	}
+	if err != nil {
+		return rabbit.Imported{}, err
+	}
+	var own meta.Import
+	doc, err := rabbit.Import(ctx, sections, vhost, rabbit.Target{
+		Version: active,
+		Catalog: func() (*meta.Definitions, error) {
+			answer, err := c.importStep(ctx, admin.ImportStep{ReadsCatalog: true})
+			return answer.Catalog, err
+		},
+		Do: func(cmd meta.Command) (meta.Result, error) { return c.importCommand(ctx, c.withoutOwnUser(cmd, &own)) },
+		Redeclare: func(q *meta.Queue) error {
+			_, err := c.importStep(ctx, admin.ImportStep{Redeclare: q})
+			return err
+		},
+	})
+	if err != nil || len(own.Definitions.Users) == 0 {
+		return doc, err
+	}
+	result, err := c.importCommand(ctx, own)
+	doc.Skipped = append(doc.Skipped, result.Skipped...)
+	return doc, err
+}
+
+// withoutOwnUser moves that from one command to another.
+func (c *client) withoutOwnUser(cmd meta.Command, to *meta.Import) meta.Command {
+	part, isImport := cmd.(meta.Import)
+	if !isImport {
+		return cmd
+	}
+	part.Definitions.Users = slices.DeleteFunc(slices.Clone(part.Definitions.Users), func(u meta.User) bool {
+		isOwn := c.login != nil && u.Name == c.login.Username()
+		if isOwn {
+			to.Definitions.Users = []meta.User{u}
+		}
+		return isOwn
+	})
+	return part
 }
 
 // importCommand cuts a command whose items are large.

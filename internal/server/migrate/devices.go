@@ -66,8 +66,8 @@ func (j *Job) moveRetained(ctx context.Context) error {
 
 // retainedAccount is what the last look at the source's retained messages has shown. Job.mu guards it.
 type retainedAccount struct {
-	count, kept int
-	leftBehind  []string
+	count      int
+	leftBehind []string
 }
 
 func (j *Job) eachRetained(ctx context.Context, visit func(vhost string) (count int, refusal string, _ error)) error {
@@ -86,17 +86,13 @@ func (j *Job) eachRetained(ctx context.Context, visit func(vhost string) (count 
 			a.count += count
 		}
 	}
-	a.kept = j.retainedMove.Kept
 	j.update(func() { j.retained = a })
 	return nil
 }
 
 func (a retainedAccount) notes() (notes []string) {
 	if a.count > 0 {
-		notes = append(notes, fmt.Sprintf("The source's %d retained messages of MQTT are copied, and so are later changes to them. They also stay at the source.", a.count))
-	}
-	if a.kept > 0 {
-		notes = append(notes, fmt.Sprintf("%d topics keep a retained message that was published at the target.", a.kept))
+		notes = append(notes, fmt.Sprintf("The source's %d retained messages of MQTT are copied, and so are later changes to those that no client has replaced at the target. They also stay at the source.", a.count))
 	}
 	return notes
 }

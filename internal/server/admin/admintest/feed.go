@@ -134,7 +134,7 @@ func (c *Cluster) Status(done func(*meta.Status, error)) {
 		s.AddWarnings(warnings.Warnings())
 		s.Moves.Total, s.Moves.BytesLeft = s.Moves.Pending+c.moved, int64(s.Moves.Pending)*QueueBytes
 		s.Moves.Paused, s.Moves.BytesPerSecond = c.state.Moves.MovesPaused, c.state.Moves.MoveBytesPerSecond
-		s.Moves.Pace = c.state.Moves.MovePace.String()
+		s.Moves.Pace, s.Version.Active = c.state.Moves.MovePace.String(), c.state.Upgrade.Active
 		for _, n := range c.state.Nodes.All() {
 			if desired, leaving := c.state.Queues.Load(n.ID); !n.Hidden() {
 				s.Nodes = append(s.Nodes, meta.NodeStatus{Name: n.Name, Zone: n.Zone, Rack: n.Rack, Live: !n.Down, State: n.State.String(),

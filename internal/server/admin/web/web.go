@@ -164,7 +164,6 @@ func (e *Error) Error() string { return e.Reason }
 const (
 	CodeNotInitialised = "not_initialised"
 	CodeUnavailable    = "unavailable"
-	CodeNotFound       = "not_found"
 	// CodeWaiting says that the metadata cannot have a leader until some node returns.
 	CodeWaiting = "waiting"
 	// CodeTryAgain says that a queue was in no state to answer, and soon may be.
@@ -177,7 +176,7 @@ var codes = map[int]string{
 	http.StatusBadRequest:            "bad_request",
 	http.StatusUnauthorized:          "not_authorized",
 	http.StatusForbidden:             "forbidden",
-	http.StatusNotFound:              CodeNotFound,
+	http.StatusNotFound:              "not_found",
 	http.StatusMethodNotAllowed:      "method_not_allowed",
 	http.StatusConflict:              "refused",
 	http.StatusPreconditionFailed:    "precondition_failed",

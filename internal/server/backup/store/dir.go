@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"syscall"
 
 	"github.com/drover-mq/drover/internal/base/disk"
 )
@@ -69,18 +70,39 @@ func (d *Dir) Get(_ context.Context, name string, offset, bytes int64) ([]byte, 
 	return data[:n], err
 }
 
-// List returns the size of each object in a folder, by its name there.
+// List returns the size of each object in a folder, by its name there. One whose inode is damaged has the size -1.
 func (d *Dir) List(_ context.Context, folder string) (map[string]int64, error) {
-	entries, err := fs.ReadDir(d.root.FS(), folder)
+	f, err := d.root.Open(folder)
+	if err != nil {
+		return map[string]int64{}, unlessAbsent(err)
+	}
+	defer f.Close()
+	names, err := f.Readdirnames(0)
+	if err != nil {
+		return nil, err
+	}
+	return sizesOf(names, func(name string) (fs.FileInfo, error) { return d.root.Lstat(folder + "/" + name) })
+}
+
+func sizesOf(names []string, examine func(name string) (fs.FileInfo, error)) (map[string]int64, error) {
 	sizes := map[string]int64{}
-	for _, e := range entries {
-		if info, err := e.Info(); err == nil {
-			sizes[e.Name()] = info.Size()
-		} else if unlessAbsent(err) != nil {
+	for _, name := range names {
+		switch info, err := examine(name); {
+		case err == nil:
+			sizes[name] = info.Size()
+		case IsDamage(err):
+			sizes[name] = -1
+		case unlessAbsent(err) != nil:
 			return nil, err
 		}
 	}
-	return sizes, unlessAbsent(err)
+	return sizes, nil
+}
+
+// IsDamage reports whether an error comes from a bad sector, or from a file system that fails its own checks.
+func IsDamage(err error) bool {
+	const needsCleaning = syscall.Errno(117) // EUCLEAN, which only Linux has
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, needsCleaning)
 }
 
 // Delete succeeds if the object is gone already.

@@ -72,7 +72,8 @@ sim: ## the simulator: one seed with SEED=n, or a range with SEEDS=from:to; STOR
 chaos: build faults ## faults and hostile clients on real processes, from SEED on
 	bin/drover-lab chaos --seed $(or $(SEED),1) --runs $(RUNS)
 	bin/drover-lab chaos --seed $(or $(SEED),1) --runs $(RUNS) --faults partial # no nack, and no wait over 2 s
-	bin/drover-lab chaos --seed $(or $(SEED),1) --runs $(RUNS) --faults hung-disk,dead-disk,slow-syncs,hung-reads,hung-system-disk,stalls,stutter,starved,full-link,rotten-inodes,failing-files,no-inodes
+	bin/drover-lab chaos --seed $(or $(SEED),1) --runs $(RUNS) --faults hung-disk,dead-disk,slow-syncs,hung-reads,hung-system-disk,stalls,stutter
+	bin/drover-lab chaos --seed $(or $(SEED),1) --runs $(RUNS) --faults starved,full-link,rotten-inodes,failing-files,no-inodes
 	bin/drover-lab chaos --seed 10 --runs 6 --parallel 6 --duration 30s --faults stalled-disk,partition,pause # once failed
 	bin/drover-lab chaos --seed 4058 # once failed
 	bin/drover-lab abuse # every attack that once worked, at full size

@@ -40,21 +40,20 @@ func TestCountsOfAcksAndRedeliveriesOutliveADrainAndKills(t *testing.T) {
 		admin.do(t, ofQueue, "", &shown)
 		return shown.Stats.AckDetails.Rate > 0 && shown.Stats.RedeliverDetails.Rate > 0
 	})
-	requests := []string{ofQueue, "GET /api/vhosts/%2F", "GET /api/overview"}
-	awaitCounts := func(when string) {
-		for _, request := range requests {
+	awaitCounts := func(when string, sinceStart int) {
+		for request, jobs := range map[string]int{ofQueue: jobs, "GET /api/vhosts/%2F": sinceStart, "GET /api/overview": sinceStart} {
 			eventually(t, request+" has the counts "+when, func() bool {
 				var now outcomeFigures
 				return admin.try(t, request, "", &now) == http.StatusOK && now.Stats.Ack == jobs && now.Stats.Redeliver == 2*jobs
 			})
 		}
 	}
-	awaitCounts("at first")
+	awaitCounts("at first", jobs)
 	if _, metrics := fetchText(t, string(admin)+"/metrics/queues"); !strings.Contains(metrics, "drover_queue_acknowledged_total{") || !strings.Contains(metrics, "drover_queue_redelivered_total{") {
 		t.Errorf("the metrics are:\n%s", metrics)
 	}
 	h.drain(t, leader)
-	awaitCounts("after a drain")
+	awaitCounts("after a drain", jobs)
 	for _, n := range h.Nodes() {
 		n.Kill()
 	}
@@ -62,8 +61,7 @@ func TestCountsOfAcksAndRedeliveriesOutliveADrainAndKills(t *testing.T) {
 		must(t, n.Start())
 	}
 	must(t, other.AwaitListening(t.Context()))
-	requests = requests[:1] // The others are counted by the nodes, as in RabbitMQ.
-	awaitCounts("after every node was killed")
+	awaitCounts("after every node was killed", 0) // The vhost and the overview are counted by the nodes, as in RabbitMQ.
 }
 
 func fetchText(t *testing.T, url string) (http.Header, string) {

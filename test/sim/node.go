@@ -60,6 +60,8 @@ type identity struct {
 	mended bool
 	// rotten says that a scene has destroyed bodies on it. Only the audit of bodies excuses that.
 	rotten bool
+	// spared has the numbers of single messages that the audit of bodies takes this disk to have.
+	spared map[int]bool
 }
 
 // isUnsound reports whether the disk may give its node cause to stop.

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -39,6 +40,27 @@ func loseAJobInMidCommit(t *testing.T, a *app, source string) {
 	r.settle()
 	if r.ready("out") > 0 && r.ready(source) > 0 {
 		t.Error("a job comes again, although its result is stored")
+	}
+}
+
+func TestAVeryLargeCommitSaysWhatItHasLeftIfItsSourceFailsInMidCommit(t *testing.T) {
+	for name, fail := range map[string]func(*rig){
+		"job lost":      func(r *rig) { r.fenceAll("in") },
+		"silent source": func(r *rig) { r.stall("in") },
+	} {
+		r, answer := newRig(t), "none"
+		a := newBiller(r, nil, "1")
+		a.bill()
+		for range 2 {
+			a.send("", "out", strings.Repeat("x", int(a.b.transactions.AtomicBytesMax/2)))
+		}
+		a.TxCommit(func(err *amqp.Error) { answer = fmt.Sprint(err) })
+		r.world.RunUntil(time.Second, func() bool { return r.ready("out") > 0 })
+		fail(r)
+		r.world.RunFor(time.Minute)
+		if stored := r.ready("out"); stored != 2 || !strings.Contains(answer, "partial tx completion: the transaction was too large") {
+			t.Errorf("%s: %d messages are stored, and the answer is %q", name, stored, answer)
+		}
 	}
 }
 

@@ -99,6 +99,23 @@ func TestAChangeThatArrivesWithItsHangUpIsCarriedOutOnlyIfItHasNoWaitAndRemovesN
 	}
 }
 
+func TestARemovalWithNoWaitThatArrivesWithAnOrderlyCloseIsCarriedOut(t *testing.T) {
+	for removal, verb := range map[amqp.Method]string{
+		&amqp.ExchangeUnbind{NoWait: true}:         "unbind",
+		&amqp.QueuePurge{Queue: "q", NoWait: true}: "purge",
+		&amqp.QueueDelete{NoWait: true}:            "delete",
+		&amqp.ExchangeDelete{NoWait: true}:         "delete-exchange",
+	} {
+		r := newRig(t, Options{})
+		c, _ := r.openOver(false, false)
+		c.write(methods(1, removal), methods(0, &amqp.ConnectionClose{}))
+		next[*amqp.ConnectionCloseOk](c)
+		check(t, c.Close())
+		r.awaitEmpty()
+		same(t, r.hasCalled(verb), true)
+	}
+}
+
 func TestAPurgeWhoseCloseIsBehindAFullSocketIsCarriedOutOnlyIfItsClientStays(t *testing.T) {
 	for _, isSecure := range []bool{false, true} {
 		for _, stays := range []bool{false, true} {

@@ -208,6 +208,7 @@ func deletedQueue(t *testing.T, s server) {
 	s.ask(t, "DELETE", s.queuePath(t), "")
 	same(t, p.publish(sending, data("2")).Code, amqp1.Released)
 	p.expectDetach(amqp1.ResourceDeleted)
+	p.expectNothing()
 	p.send(settle(0, 0, accepted))
 	p.expectDetach(amqp1.ResourceDeleted)
 	p.send(settle(0, 0, accepted))

@@ -247,7 +247,8 @@ func TestASessionThatMissedTheBoardingChecksOnceAndWakesNothing(t *testing.T) {
 }
 
 func TestATTLOfASleepingQueueIsTheSameWhateverHappensToItsShelf(t *testing.T) {
-	restartAll := func(w *world) { w.restartAll(10 * time.Second) }
+	const outage = 10 * time.Second
+	restartAll := func(w *world) { w.restartAll(outage) }
 	moveAll := func(w *world) {
 		for i := range 3 {
 			n := w.nodes[(i+1)%3]
@@ -259,6 +260,12 @@ func TestATTLOfASleepingQueueIsTheSameWhateverHappensToItsShelf(t *testing.T) {
 	for name, happen := range map[string]func(*world){
 		"nothing": func(*world) {},
 		"every copy moves to a machine with a wrong clock": moveAll,
+		"all reboot": func(w *world) {
+			for _, n := range w.nodes[:3] {
+				n.uptime = Uptime{Boot: n.uptime.Boot + 100, AtStart: n.uptime.AtStart - outage}
+			}
+			restartAll(w)
+		},
 		"all restart":                            restartAll,
 		"all restart, and then every copy moves": func(w *world) { restartAll(w); w.RunFor(time.Minute); moveAll(w) },
 		"it wakes on another leader, and boards again": func(w *world) {
@@ -286,7 +293,11 @@ func TestATTLOfASleepingQueueIsTheSameWhateverHappensToItsShelf(t *testing.T) {
 			w.RunFor(sent + ttl - boardingMin - w.Now())
 			want(t, w.wakes, "0")
 			w.await("the expiry", 2*time.Hour, func() bool { return w.stats().Ready == 0 })
-			if took := w.Now() - sent; took < ttl || took > ttl+100*ms {
+			late := 100 * ms
+			if name == "all reboot" {
+				late += outage // No uptime vouches for it.
+			}
+			if took := w.Now() - sent; took < ttl || took > ttl+late {
 				t.Errorf("it expired after %v", took)
 			}
 		})

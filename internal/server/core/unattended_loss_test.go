@@ -147,6 +147,9 @@ func TestAnUnattendedQueuesLimitsDropNothingThatAnAlternateWouldHaveGot(t *testi
 				confirmed++
 			}
 		}
+		if s.isConfirmed("", "q") && args["x-message-ttl"] == nil { // It has no alternate, so its TTL applies.
+			confirmed++
+		}
 		s.must(func(done func(*amqp.Error)) {
 			s.channel.Bind(broker.Binding{Source: "amq.fanout", Destination: "q"}, done)
 		})

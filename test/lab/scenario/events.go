@@ -136,7 +136,8 @@ func (s step) arguments() []string {
 	return append([]string{s.Do}, cluster.Names(s.nodes)...)
 }
 
-// leftUnerased is in the complaint of a drain that has ended beside a disk which does not work. The last check looks at what that disk holds.
+// leftUnerased is in the complaint of a drain that has ended beside a disk which does not work.
+// It is excused only where the scenario harms disks, and the last check then looks at what that disk holds.
 const leftUnerased = "messages are left on a disk"
 
 func (r *run) drain(ctx context.Context, s step) error {
@@ -161,7 +162,7 @@ func (r *run) drain(ctx context.Context, s step) error {
 			}
 			// As an operator would, ask again if the node that was asked, or the leader, went away.
 			var exit *exec.ExitError
-			if err == nil || ctx.Err() != nil || strings.Contains(err.Error(), leftUnerased) {
+			if err == nil || ctx.Err() != nil || r.scenario.harmsDisks() && strings.Contains(err.Error(), leftUnerased) {
 				return
 			} else if errors.As(err, &exit) && exit.ExitCode() == 1 && len(r.watcher.goal().down) > 0 {
 				r.Logf("asking again after: %v", err)

@@ -156,5 +156,7 @@ func (s *Scenario) does(action string) bool {
 
 // NeedsFaultBinary reports whether only a drover built with `-tags faults` can play the scenario.
 func (s *Scenario) NeedsFaultBinary() bool {
-	return s.Faults != cluster.Faults{} || s.does("inject") || len(s.Cluster.Disks) > 0
+	return s.harmsDisks() || len(s.Cluster.Disks) > 0
 }
+
+func (s *Scenario) harmsDisks() bool { return s.Faults != cluster.Faults{} || s.does("inject") }

@@ -7,4 +7,4 @@
 | `TestNoRouteTakesAnUnknownKeyInSilence` | `/v1/import/step` is among the paths that take no JSON. | It takes CBOR, as those of backups do, and must still refuse the body. |
 | `TestEveryCommandIsFencedOrNamesItsObjectByID` | It has a row for each of two new commands. | It asks for those. |
 | `TestRetainedMessagesAreRestoredAndReplaceNoNewerOne` | It runs under versions 6 and 7. | Each has its own command. |
-| the rigs of `backup`, `salvage` and the simulator | They call `Outdated` on a repository, and give a publisher its capabilities directly. | Those signatures changed. |
+| the rigs of `backup`, `salvage` and the simulator | They call `Outdated` on a repository, and give a publisher its capabilities directly. The status of `admintest` gives the active version. | Those signatures changed, and an import now asks for the version. |

@@ -22,6 +22,12 @@ Each of these passes in its stricter form.
 | The three tests of removals with `no-wait` | They had required a loss only where the node had paused. Without a pause they had required a sound script to work, and that is given up on purpose, with a step in the changelog. No test showed that this step works. | `TestARemovalWithNoWaitThatArrivesWithAnOrderlyCloseIsCarriedOut` does. |
 | `queuehost`: `TestATTLOfASleepingQueueIsTheSameWhateverHappensToItsShelf` | With uptimes, its restarts are only those of processes. Without them it now fails, 210 s late, but every real node has one. | It also reboots all machines. The TTL may then be late by the outage, as the manual says, and by no more. |
 
+## A test that was outdated, and had not been changed
+
+P36 now promises the exit code 1 for a running leaver that cannot erase its disk. The act `half-dead-leaver` still required 0, and so P241 was broken on real nodes.
+For a hung or failing disk it now requires 1, with the leaver's name. The five other faults must still give 0, and all within the same 90 s. It holds for all seven.
+This check wrote that change itself, so nobody else has judged it.
+
 ## A weaker promise
 
 **P20 says less than it did.** A sound session of AMQP 1.0 that consumes, and also floods a full queue, now takes that queue past its `reject-publish` limit, and the sum has no bound.
@@ -41,3 +47,4 @@ So the promise now says that each ack lets in one message at most, and the case 
 - The tests of `multiraft` and `fill` now send large states only in parts, although a cluster sends them whole until its finalize. With parts turned off by hand, every older test of `multiraft` passed.
 - P199 has a new sentence about removals with `no-wait`, which none of its acts plays. The three tests above do.
 - `TestAfterAPauseARequestApplies…` now requires that a *connected* client's removal with `no-wait` is refused after a pause of 600 ms. RabbitMQ would carry it out. The client is told.
+- In that run of `half-dead-leaver`, a leaver whose syncs only took 1.2 s first gave the exit code 1, with the advice to destroy its disk. It had erased it 7 s later. The act asks again after a 1, as it always did, and so passes.

@@ -134,15 +134,19 @@ def begin_drain(s, *nodes):
     return s.insist("drain", *[n.name for n in nodes], "--detach", "--allow-shared-racks", but=nodes) == 0
 
 
-def end_drain(s, rule, *nodes, untouched=(), limit=DEADLINE):
-    """Waits for a drain that has begun. The untouched nodes were up and in reach all along."""
-    t0, code = time.time(), None
-    while code in (1, None) and time.time() < t0 + limit:
+def end_drain(s, rule, *nodes, untouched=(), limit=DEADLINE, unerasable=None):
+    """Waits for a drain that has begun. The untouched nodes were up and in reach all along.
+    If the disk of the leaver unerasable cannot sync, the drain must end with 1, and name that node."""
+    t0, code, has_ended = time.time(), None, False
+    while not has_ended and time.time() < t0 + limit:
         code = s.cli("drain", *[n.name for n in nodes], "--allow-shared-racks", "--timeout", f"{int(t0 + limit - time.time()) + 1}s", at=s.any(*nodes))
+        is_named = unerasable is not None and f"no queue needs {unerasable.name} any more" in s.output
+        has_ended = code not in (1, None) or is_named
         time.sleep(code == 1)
+    wanted = 1 if unerasable else 0
     if rule or code:
-        s.expect(rule or "members", f"the exit code of the drain of {' '.join(n.name for n in nodes)}, after {time.time() - t0:.0f} s", code, 0)
-    if code != 0:
+        s.expect(rule or "members", f"the exit code of the drain of {' '.join(n.name for n in nodes)}, after {time.time() - t0:.0f} s", code if has_ended else None, wanted)
+    if not has_ended or code != wanted:
         s.cli("status", timeout=20)
         raise Unsettled
     bodies = {n.name: s.bodies(n) for n in untouched}

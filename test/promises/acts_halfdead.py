@@ -122,7 +122,8 @@ def in_a_drain(s: Stage, role: str) -> None:
         s.record("round", change="drain", mover=leaver.name, fault=fault, victim=sick.name, moving=bool(target))
         with half_dead(s, sick, fault):
             s.throttle("off")
-            end_drain(s, "half-dead-drain", leaver, untouched=[leaver] * (sick is not leaver), limit=90)
+            unerasable = leaver if sick is leaver and fault in ("hung disk", "failing disk") else None
+            end_drain(s, "half-dead-drain", leaver, untouched=[leaver] * (sick is not leaver), limit=90, unerasable=unerasable)
             s.probe("half-dead-served", s.streams, limit=20, node=s.any(sick, leaver))
         s.rest()
         need(s.insist("undrain", leaver.name) == 0, "undrain was refused")

@@ -17,3 +17,7 @@ In both cases the messages wait in the backup until the policy is there, or `--a
 ## Test
 
 `backup`: `TestLettersWaitInTheBackupForThePolicyThatGivesTheirTargetItsKeys` and `TestMessagesWaitInTheBackupForAForgottenPolicyThatGaveThemTheirKeys`.
+
+## Attack
+
+An independent check removed such a policy while a backup ran, and the restore waited for it. A backup now captures a queue with keys again if the policies of its vhost have changed: `TestKeysThatAreGivenUpDuringABackupCostAnotherPass`.

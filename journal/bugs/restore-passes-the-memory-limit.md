@@ -21,3 +21,7 @@ Large requests wait before they are read, until they fit in 1/32 of the memory l
 ## Cost
 
 A node of 1 GiB takes 16 of a restore's usual batches at once.
+
+## Attack
+
+An independent check cut off the machine that ran a restore. Its silent requests kept their room for two minutes, and the repeat waited. A body that sends nothing for 5 s now gives its room up, though it keeps its buffer until the request ends. The same test shows it.

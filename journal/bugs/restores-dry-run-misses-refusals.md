@@ -21,3 +21,7 @@ It cannot foresee what clients do meanwhile, or a full disk. What the import its
 ## Test
 
 `backup`: `TestADryRunPredictsARefusalOverAPolicy`. `runbooks`: `TestARestoredClusterDeliversWhatTheFirstDoes` compares a dry run with its restore.
+
+## Attack
+
+A later check found that a dry run promised every message of a backup in which `verify` had found damage. It now reads such a backup, and goes by the damage that `--accept-loss` finds: `TestADryRunForeseesDamageThatIsKnown`.

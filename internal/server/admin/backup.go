@@ -67,7 +67,7 @@ func cborHandler[Request, Answer any](s *server, bytesMax int64, serve func(*htt
 		}
 		defer release()
 		body, request := bytes.NewBuffer(make([]byte, 0, bodyBytes+bytes.MinRead)), new(Request)
-		_, err = body.ReadFrom(http.MaxBytesReader(nil, r.Body, bytesMax))
+		_, err = body.ReadFrom(watchedBody{http.MaxBytesReader(nil, r.Body, bytesMax), release})
 		if err != nil {
 			return nil, web.Errorf(http.StatusBadRequest, "the body is not what `drover backup` and `drover restore` send: %v", err)
 		}

@@ -67,6 +67,11 @@ func TestARestoresLargeRequestsAreReadOneAfterAnother(t *testing.T) {
 		t.Error("both are read at once")
 	case <-time.After(time.Second):
 	}
+	select {
+	case <-isRead:
+	case <-time.After(30 * time.Second):
+		t.Error("a request that sends nothing keeps the other waiting")
+	}
 	close(end)
 	requests.Wait()
 }

@@ -2,6 +2,9 @@ package admin
 
 import (
 	"context"
+	"io"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -29,5 +32,19 @@ func (u uploads) reserve(ctx context.Context, bodyBytes int64) (release func(), 
 	if err := u.room.Acquire(ctx, bodyBytes); err != nil {
 		return nil, err
 	}
-	return func() { u.room.Release(bodyBytes) }, nil
+	return sync.OnceFunc(func() { u.room.Release(bodyBytes) }), nil
+}
+
+// stallMax is how long a body may send nothing and keep its room. Its machine may be gone, and the repeat would wait for that room.
+const stallMax = 5 * time.Second
+
+// A watchedBody calls onStall if a read takes longer than that.
+type watchedBody struct {
+	io.Reader
+	onStall func()
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	defer time.AfterFunc(stallMax, b.onStall).Stop()
+	return b.Reader.Read(p)
 }

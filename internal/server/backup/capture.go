@@ -66,6 +66,8 @@ type tracked struct {
 	isStill bool
 	// isClosed is from that capture too. So is isUnused, which says that only the definitions had its settings.
 	isClosed, isUnused bool
+	// hasKeys says that it ordered messages by key then.
+	hasKeys bool
 }
 
 // attempt is the try to store all that one snapshot refers to.
@@ -252,7 +254,8 @@ func (t *taking) finish(a *attempt) {
 		t.Progress.Queues.Add(1)
 	}
 	q.outlet, q.isStill = outletOf(q.Name.VHost, a.state.LetterSettings()), a.state.IsStill()
-	_, _, isConfigured := a.state.Settings()
+	settings, _, isConfigured := a.state.Settings()
+	q.hasKeys = settings.Work.Rules().OrdersByKey()
 	q.isClosed, q.isUnused = a.state.State() == queue.Closed, !isConfigured
 	parcels := a.state.Inbox().LatestParcels()
 	q.state, q.plans, q.hasLetters = a.given.State, plansOf(a.state), a.state.Stats().Dead > 0

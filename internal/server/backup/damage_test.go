@@ -170,3 +170,17 @@ func TestARepeatFillsAQueueThatALossyRestoreLeftEmpty(t *testing.T) {
 		}
 	}
 }
+
+func TestADryRunForeseesDamageThatIsKnown(t *testing.T) {
+	r := newRig(t)
+	q := r.declare("q", queue.Settings{})
+	q.fill("m", 4)
+	s := r.take()
+	q.do(queue.Command{Verb: queue.Purge})
+	r.spoil(s, "m1")
+	plan := r.restore(s, RestoreOptions{DryRun: true, AcceptLoss: true})
+	r.want([]any{plan.Messages, len(plan.Gaps)}, "[3 1]")
+	s.FailedVerify = true
+	plan = r.restore(s, RestoreOptions{DryRun: true})
+	r.want([]any{plan.Messages, len(plan.Gaps), len(q.labels())}, "[1 1 0]")
+}

@@ -107,6 +107,12 @@ func (t *taking) review(ctx context.Context, p *passes) (unsettled map[string]st
 	if err := t.findOutletsOfUnused(before); err != nil {
 		return nil, err
 	}
+	hasOtherPolicies := before.changedPolicies(t.defined)
+	for _, q := range where(t.queues, func(q *tracked) bool {
+		return q.answers() && q.hasKeys && q.saved != nil && hasOtherPolicies[q.Name.VHost]
+	}) {
+		unsettled[q.Name.VHost] = "its policies kept changing, so the one that gave some messages their keys may be missing"
+	}
 	for _, q := range t.rerouted(before) {
 		unsettled[q.Name.VHost] = "the routes of its dead or delayed messages kept changing, so some may be missing"
 	}

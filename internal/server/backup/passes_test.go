@@ -277,3 +277,22 @@ func TestABusyQueueIsReleasedBeforeTheQuietOnesAreCaptured(t *testing.T) {
 		t.Errorf("it is %s after %d holds", s.State, holds)
 	}
 }
+
+func TestKeysThatAreGivenUpDuringABackupCostAnotherPass(t *testing.T) {
+	r := newRig(t)
+	r.routing = `"policies":[{"vhost":"/","name":"p","pattern":"","definition":{"group-header":"k"}}],`
+	q := r.declareUnderPolicies("q")
+	want := q.fill("m", 2)
+	r.beforeExport = func() {
+		if r.readBytes > 0 && r.routing != "" {
+			q.apply(queue.Op{Kind: queue.Configure, Revision: 3, Settings: &queue.Settings{}})
+			r.routing = ""
+		}
+	}
+	s := r.take()
+	r.queues = nil
+	q = r.declare("q", queue.Settings{})
+	if gaps := r.restore(s, RestoreOptions{}).Gaps; !slices.Equal(q.labels(), want) || len(gaps) > 0 {
+		t.Errorf("the queue has %v, and the gaps are %v", q.labels(), gaps)
+	}
+}

@@ -114,7 +114,7 @@ func (r *restoring) resume(ctx context.Context, t *target, p queue.Part, saved *
 		r.Progress.Bytes.Add(t.saved.Bytes / int64(t.saved.Messages) * int64(saved.count(p)))
 		return nil
 	}
-	if f.DryRun && !f.mayReachLimit() { // No message need be read.
+	if f.DryRun && !f.mayReachLimit() && !f.isMarked && len(t.lost) == 0 { // No message need be read.
 		f.sent.Add(int64(saved.count(p)) - int64(f.next))
 		return nil
 	}

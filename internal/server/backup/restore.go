@@ -87,6 +87,8 @@ type restoring struct {
 	// origin is the cluster that the backup was made of.
 	origin        string
 	isSameCluster bool
+	// isMarked says that a verification has found damage, so that even a dry run reads the messages.
+	isMarked bool
 	// number is that of its record. past is by saved queue.
 	number uint64
 	past   map[ident.Group]pastFill
@@ -138,7 +140,7 @@ type target struct {
 // Restore brings back a backup, or a part of it. It changes nothing if it fails with ErrRefused. Otherwise it is safe to repeat,
 // and then goes on where it stopped. Queues that cannot be restored are no error: the report lists them as gaps.
 func (j *Job) Restore(ctx context.Context, s *Summary, o RestoreOptions) (*RestoreReport, error) {
-	r := &restoring{Job: j, RestoreOptions: o, report: RestoreReport{ID: s.ID}, origin: s.Cluster}
+	r := &restoring{Job: j, RestoreOptions: o, report: RestoreReport{ID: s.ID}, origin: s.Cluster, isMarked: s.FailedVerify}
 	wanted, err := r.open(ctx, s)
 	if err != nil {
 		return nil, err

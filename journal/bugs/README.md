@@ -27,7 +27,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [mildly-sick-node-is-not-named](mildly-sick-node-is-not-named.md) | A node that is only a little slow is named late or never, and other nodes' clients feel it |
 | [status-is-silent-under-a-new-leader](status-is-silent-under-a-new-leader.md) | A new leader of the metadata does not answer for the status until the nodes have reported |
 | [drain-waits-for-its-only-slow-target](drain-waits-for-its-only-slow-target.md) | A drain does not end while its only possible target is seconds behind |
-| [drained-node-on-an-old-disk-shows-as-drained](drained-node-on-an-old-disk-shows-as-drained.md) | A drained node that returns on an old disk shows as drained before it has erased that |
 | [closing-a-crowd-delays-other-vhosts](closing-a-crowd-delays-other-vhosts.md) | Closing a channel with thousands of consumers holds up other vhosts |
 | [memory-alarm-stops-workers-that-publish](memory-alarm-stops-workers-that-publish.md) | Under the memory alarm, a worker that publishes cannot work its backlog off |
 | [some-commits-are-not-atomic](some-commits-are-not-atomic.md) | A very large commit, or one with several sources, is not atomic |

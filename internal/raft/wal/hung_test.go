@@ -38,10 +38,12 @@ func TestAHungCatalogKeepsOnlySoManyBatchesInMemory(t *testing.T) {
 func TestARefusalOnADiskWithRoomIsReportedEvenIfItPassesAtOnce(t *testing.T) {
 	r := newRig(t, 1, Options{})
 	r.log.NoteRefusal()
-	if !r.world.RunUntil(2*tickPeriod, r.log.RefusesWithRoom) || r.log.Shortage() != "" {
+	r.world.RunFor(2 * tickPeriod)
+	at := r.log.Stats().RefusedWithRoomAt
+	if at == 0 || r.log.Shortage() != "" {
 		t.Fatalf("it is not reported, or the shortage is %q", r.log.Shortage())
 	}
-	if r.world.RunFor(4 * tickPeriod); r.log.RefusesWithRoom() {
+	if r.world.RunFor(4 * tickPeriod); r.log.Stats().RefusedWithRoomAt != at {
 		t.Error("it is reported for good")
 	}
 }

@@ -26,13 +26,6 @@ const probeSegments = 2
 // Shortage returns what the last measurement found.
 func (l *Log) Shortage() Shortage { return l.space.shortage }
 
-// RefusesWithRoom reports whether the disk has lately refused a write although it reports free bytes. Unlike
-// Shortage, it also shows one that was over before it could be named, because the files that caused it were deleted.
-func (l *Log) RefusesWithRoom() bool {
-	at := l.space.refusedWithRoomAt
-	return l.Shortage() != "" || at != 0 && l.loop.Now()-at < 2*tickPeriod
-}
-
 // NoteRefusal takes the disk's word that it is full, whatever was measured.
 func (l *Log) NoteRefusal() {
 	l.space.refusals++

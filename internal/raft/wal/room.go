@@ -3,7 +3,6 @@ package wal
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/drover-mq/drover/internal/base/room"
 )
@@ -139,8 +138,6 @@ type space struct {
 	// refusals counts the writes that have lacked room. The disk has given room since the first provenAfter of them: see refusal.go.
 	refusals, provenAfter uint64
 	shortage              Shortage
-	// refusedWithRoomAt is when a measurement that followed a refusal last found plenty of free bytes.
-	refusedWithRoomAt time.Duration
 }
 
 // segmentBytesFor keeps the spare files to a small part of a small disk.
@@ -283,7 +280,7 @@ func (sp *space) measure() {
 	}, func() {
 		sp.measuring = false
 		if hasProbed && m.FreeBytes > 2*l.LowMarkBytes() {
-			sp.refusedWithRoomAt = l.loop.Now()
+			l.stats.RefusedWithRoomAt = l.loop.Now()
 		}
 		if err != nil || refusals != sp.refusals {
 			return

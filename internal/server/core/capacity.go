@@ -87,10 +87,19 @@ func (d disks) HasSeveralVHosts() bool {
 	return access != nil && len(access.VHosts) > 1
 }
 
+// refusalMemory outlasts the time until a report.
+const refusalMemory = 2 * time.Second
+
+// refusesWithRoom reports whether the disk has lately refused a write although it reports free bytes.
+func (c *Core) refusesWithRoom() bool {
+	at := c.Log.Stats().RefusedWithRoomAt
+	return c.Log.Shortage() != "" || at != 0 && c.loop.Now()-at < refusalMemory
+}
+
 // checkDisk runs every tidyPeriod.
 func (c *Core) checkDisk() {
 	full := c.DiskFull()
-	if refuses := c.Log.RefusesWithRoom(); refuses != c.wasRefusing {
+	if refuses := c.refusesWithRoom(); refuses != c.wasRefusing {
 		c.wasRefusing = refuses
 		c.Feed.VitalsChanged()
 	}

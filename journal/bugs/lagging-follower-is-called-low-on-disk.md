@@ -12,13 +12,15 @@ A leader charges each message to the window of every copy's disk, until a round 
 
 ## Fix
 
-A follower whose disk is open, and whose round trip takes over 100 ms, is left behind as if it were down. A prompt follower still holds publishers for a round trip, since that is what keeps an almost full disk from being overrun.
-If the majority lags, publishes wait, but the reason is "the queue's copies are behind", and no client is told that it is blocked.
+A follower whose disk is open, and whose round trip takes over 100 ms, is left behind. A prompt follower still holds publishers for a round trip, since that is what keeps an almost full disk from being overrun.
+The first fix set no bound on that. An independent check of it then had 364 MiB confirmed beside a follower with 200 MiB of disk, and when another node died the queue stopped.
+So each leader counts what such a follower lacks (`steward/arrears.go`), and holds publishers once that exceeds its share of three quarters of that disk's free space. A drain's target is not left behind at all.
+If the majority lags, or a follower is that far behind, publishes wait, but the reason is "the queue's copies are behind", and no client is told that it is blocked.
 
 ## Test
 
-`core`: `TestAFollowerThatLagsHoldsUpNoPublisher` and `TestAMajorityThatLagsIsNotCalledLowOnDisk`.
+`core`: `TestAFollowerThatLagsHoldsUpNoPublisher`, `TestAMajorityThatLagsIsNotCalledLowOnDisk` and `TestAFollowerIsLeftBehindOnlyAsFarAsItHasRoomToCatchUp`.
 
 ## Cost
 
-A follower that lags and is also almost full can be sent more than its window. It refuses what it cannot store, as one does that has been down.
+A backlog that grows beside a lagging follower is still slowed to that follower's pace, once it is ahead by the leader's share of its disk. A new leader begins that count afresh, and a follower that counts as down has none.

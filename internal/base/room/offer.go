@@ -66,6 +66,11 @@ func (o Offer) Unrenewed(usedBytes int64, senders int) Offer {
 	return Offer{Level: Reserved, LargestBytes: o.LargestBytes / 2}
 }
 
+// ArrearsBytes is how far each of so many leaders may leave an open disk behind. Together that is three quarters of its free space.
+func (o Offer) ArrearsBytes(leaders int) int64 {
+	return o.LargestBytes / int64(2*min(max(leaders, 1), sharesMax)) * 3
+}
+
 // Request is a message that a queue's leader would send to a disk.
 type Request struct {
 	// AheadBytes go before it, and are not charged to the window yet.

@@ -29,7 +29,11 @@ func (s *Steward) Charge(id ident.Group, config member.Config, bytes int64) {
 }
 
 func (s *Steward) charge(id ident.Group, n ident.Node, bytes int64) {
-	s.mesh.Windows.Charge(n, bytes)
+	spentBytes := s.mesh.Windows.Charge(n, bytes)
+	if spentBytes > 0 && n != s.mesh.Self() && s.mesh.Alive(n) {
+		s.arrears.begin(copyKey{id, n}, spentBytes)
+	}
+	s.arrears.charge(copyKey{id, n}, bytes)
 	if s.isMissed(n) {
 		s.reserved.missedBytes[n] += bytes
 		s.reserved.missedParts[copyKey{id, n}] += bytes
@@ -83,7 +87,7 @@ func (s *Steward) targetRefuses(n ident.Node, r room.Request) bool {
 	if offer.Level == room.Full && s.earmarks.needed[n.Machine()] {
 		offer.Level = room.Reserved
 	}
-	return offer.Level != room.Full && !offer.Admits(r) && !s.mesh.Windows.OnlyLags(n, r)
+	return offer.Level != room.Full && !offer.Admits(r)
 }
 
 // LacksRoom returns the node that a queue's message must wait for, or zero.
@@ -91,7 +95,7 @@ func (s *Steward) targetRefuses(n ident.Node, r room.Request) bool {
 // A voter or a reserve that lacks room would fall behind, and could not help if another then
 // failed: acks and purges commit only after the publishes that it missed. So the
 // publishers wait for it, unless it is being replaced and the others are a majority.
-// One that has room and only lags is left behind too, as if it were down. They also wait for a drain's target, as targetRefuses says.
+// One that has room and only lags is left behind too, as far as it will have room to catch up. They also wait for a drain's target, as targetRefuses says.
 func (s *Steward) LacksRoom(id ident.Group, config member.Config, r room.Request) ident.Node {
 	for _, a := range s.reserved.moves[id] {
 		if s.targetRefuses(a.node, r) {
@@ -105,6 +109,8 @@ func (s *Steward) LacksRoom(id ident.Group, config member.Config, r room.Request
 		case s.outgrows(m.Node, r):
 			return m.Node
 		case !m.MayVote() || !s.mesh.Alive(m.Node):
+		case s.isTooFarBehind(m.Node, r):
+			return m.Node
 		case s.mesh.Windows.Room(m.Node).Admits(r):
 			withRoom = append(withRoom, m.Replica)
 		case s.mayLeaveBehind(id, m.Node), s.mesh.Windows.OnlyLags(m.Node, r):

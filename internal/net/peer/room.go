@@ -115,9 +115,12 @@ func (w *window) offer(chargedBytes int64) room.Offer {
 	return o
 }
 
+// Offered returns n's last offer as it came.
+func (ws *Windows) Offered(n ident.Node) room.Offer { return ws.window(n).offer(0) }
+
 // WouldAdmit reports whether n's disk is open, and has room for a request apart from what is on its way there.
 func (ws *Windows) WouldAdmit(n ident.Node, r room.Request) bool {
-	o := ws.window(n).offer(0)
+	o := ws.Offered(n)
 	return o.Level == room.Open && r.AheadBytes+r.Bytes <= o.LargestBytes
 }
 
@@ -130,5 +133,13 @@ func (ws *Windows) OnlyLags(n ident.Node, r room.Request) bool {
 	return k.window.askedAt != 0 && ws.mesh.loop.Now()-k.window.askedAt >= lateAfter || k.pace.excess >= lateAfter
 }
 
-// Charge counts bytes that are about to be sent towards n's disk.
-func (ws *Windows) Charge(n ident.Node, bytes int64) { ws.window(n).newer += bytes }
+// Charge counts bytes that are about to be sent towards n's disk. If that is open, and earlier charges have spent its window, it returns those.
+func (ws *Windows) Charge(n ident.Node, bytes int64) (spentBytes int64) {
+	w := ws.window(n)
+	earlier := w.older + w.newer
+	w.newer += bytes
+	if o := w.offer(earlier); o.Level == room.Open && o.WindowBytes == 0 {
+		return earlier
+	}
+	return 0
+}

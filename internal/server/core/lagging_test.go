@@ -194,3 +194,24 @@ func TestANodeThatWasSickGetsItsLeadersBackAFewAtATime(t *testing.T) {
 		t.Errorf("it has only %d of its %d leaders", sick.Raft.Leading(), had)
 	}
 }
+
+func TestAFollowerIsLeftBehindOnlyAsFarAsItHasRoomToCatchUp(t *testing.T) {
+	r := newRig(t, 1, 3)
+	q := r.declare(r.nodes[0], "q")
+	r.converge(r.nodes[0])
+	leader := r.leaderOf(q.Group)
+	small := except(r.nodes, leader)[0]
+	small.disk.SetCapacity(8 << 20)
+	r.capLinksTo(1<<20, small)
+	r.RunFor(2 * time.Second)
+	c, body := r.client(leader, q), strings.Repeat("x", 32<<10)
+	r.every(5*ms, func() {
+		if c.sent == len(c.fates) {
+			c.send(body)
+		}
+	})
+	r.RunFor(30 * time.Second)
+	if confirmed := len(c.fates) * len(body); confirmed > 8<<20 || confirmed < 4<<20 {
+		t.Errorf("%d bytes were confirmed, beside a follower with a disk of 8 MiB", confirmed)
+	}
+}

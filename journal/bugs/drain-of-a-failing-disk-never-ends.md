@@ -15,6 +15,7 @@ A drain ended only for a leaver that was empty or down. And a queue's files were
 
 A leaver watches its own erasure (`core/erasure.go`). If that has got nowhere for 30 s, or for 5 s with three faults, it says so, and its drain ends without the note that it has erased its files. That needs cluster version 7.
 It goes on trying, frees every file that it can, and gets the note if it succeeds. Status has `not_erased` for such a node and for a stalled one, and the command then exits with 1.
+A disk that is only slow counts as stalled now and then, which at first gave that exit code too soon. So the command watches a stalled leaver for 6 s, in case it comes back.
 The exit codes are a fixed interface, so it got no code of its own. A leaver that is down still gives 0, since retiring dead machines is the ordinary case.
 
 ## Test
@@ -23,4 +24,4 @@ The exit codes are a fixed interface, so it got no code of its own. A leaver tha
 
 ## Cost
 
-A script that drains a node with a stalled disk gets 1 where it got 0. A sound node that needs over 30 s to delete one batch of files is reported as not erased, until it has.
+A script that drains a node with a stalled disk gets 1 where it got 0, and 6 s later. A sound node that needs over 30 s to delete one batch of files is reported as not erased, until it has.

@@ -27,6 +27,8 @@ const (
 	// undrainedPatience is how long a node must look active before the drain
 	// counts as cancelled: a deposed metadata leader answers from old state.
 	undrainedPatience = 3 * time.Second
+	// stalledPatience is how long a drained node's disk must stay stalled to be given up. One that is only slow comes back, and erases its files.
+	stalledPatience = 6 * time.Second
 )
 
 var (
@@ -143,7 +145,8 @@ func (p *progress) nodesWhere(match func(meta.NodeStatus) bool) (names []string)
 }
 
 func (o *operator) watchDrain(p *progress, v view, timeout time.Duration) error {
-	answeredAt, drainingAt := time.Now(), time.Now()
+	answeredAt, drainingAt, unfinishedAt := time.Now(), time.Now(), time.Now()
+	isStalled := func(n meta.NodeStatus) bool { return n.NotErased && !n.Live }
 	for first := true; ; first = false {
 		// However short the timeout, the first look gets its answer, so that a repeated drain is "done".
 		patience := pollPatience
@@ -169,7 +172,10 @@ func (o *operator) watchDrain(p *progress, v view, timeout time.Duration) error 
 				answeredAt = time.Now()
 			}
 		}
-		if p.done() {
+		isOverdue := timeout > 0 && time.Since(p.began) >= timeout
+		if !p.done() {
+			unfinishedAt = time.Now()
+		} else if len(p.nodesWhere(isStalled)) == 0 || time.Since(unfinishedAt) > stalledPatience || isOverdue {
 			return nil
 		}
 		if active := p.nodesIn(stateActive); len(active) == 0 || err != nil {
@@ -178,7 +184,7 @@ func (o *operator) watchDrain(p *progress, v view, timeout time.Duration) error 
 			return fmt.Errorf("the drain of %s was cancelled. `drover audit` shows by whom", list(active))
 		}
 		v.update(p)
-		if timeout > 0 && time.Since(p.began) >= timeout {
+		if isOverdue {
 			return exitf(exitTimedOut, "not done after %v, but the drain goes on. Run the same command to watch it, or `drover undrain` to cancel it", timeout)
 		}
 		// A slow answer means a busy leader, so leave it at least a short rest.

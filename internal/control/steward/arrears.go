@@ -90,7 +90,8 @@ func (s *Steward) reviewArrears() {
 		if a.isPaid(h.Match) && !h.Filling {
 			return true
 		}
-		as.byNode[k.node] += min(a.review(g.LastIndex(), h.Match)+h.Bytes, g.Bytes())
+		stats, _ := s.queues.Stats(k.group) // The log that is kept for this copy is no measure, since it frees what is dead as it goes.
+		as.byNode[k.node] += min(a.review(g.LastIndex(), h.Match)+h.Bytes, stats.Bytes)
 		return false
 	})
 }

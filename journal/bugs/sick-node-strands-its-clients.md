@@ -17,6 +17,7 @@ A node lets its clients go if it is sick, its verdict is getting new evidence, i
 It stays closed for as long as it is sick, since without clients it would seem to serve them well. Each leader then gives it 32 queues in a second, and doubles that while it answers promptly (`steward/convalescence.go`).
 
 The first attempt timed only the sessions' commands. A process that was stopped for 1.9 s of every 2 then showed confirms of 4 ms, because its clients waited in their sockets. So recurring standstills count too.
+When all links were capped alike, the two busiest nodes were called sick once the others had calmed down, and one let its clients go. So nobody does within a minute of a slow network.
 Leaders still send a sick follower every entry. That fills its link, but no client is behind it any more.
 
 ## Test

@@ -12,6 +12,8 @@ const (
 	waitMax = 1500 * time.Millisecond
 	// They are let go after waitedMax of that. Time counts only between two checks that both find it, so a single pause, however long, lets nobody go.
 	waitedMax = 4 * time.Second
+	// For slowNetworkMemory after the whole network was slow, the busiest nodes' links are the likeliest to be full. Their clients would only fill the next.
+	slowNetworkMemory = time.Minute
 	// pauseChecks is for how many checks a standstill counts.
 	pauseChecks = 10
 )
@@ -27,6 +29,8 @@ type straits struct {
 	// hasPaused says that the process has lately stood still for waitMax. Its clients then waited in their sockets, where no session saw them.
 	hasPaused        bool
 	checksSincePause int
+	// networkSlowUntil is slowNetworkMemory after most peers last found their links slow.
+	networkSlowUntil time.Duration
 	isTooSick        atomic.Bool
 }
 
@@ -78,8 +82,11 @@ func (c *Core) TooSick() bool { return c.straits.isTooSick.Load() }
 func (c *Core) checkStraits() {
 	now, was := c.loop.Now(), c.TooSick()
 	p := plight{verdict: c.Verdict(), isAcute: c.examiner.judge.IsAcute(now)}
+	if c.Mesh.Sickness.NetworkIsSlow() {
+		c.straits.networkSlowUntil = now + slowNetworkMemory
+	}
 	if p.answered, p.unanswered = c.Sessions.Commands(); p.verdict.Part != verdict.None {
-		p.slowest, p.mostAreWell = max(c.Sessions.Stats().ConfirmP99, c.Mesh.Lag()), c.mostPeersAreWell()
+		p.slowest, p.mostAreWell = max(c.Sessions.Stats().ConfirmP99, c.Mesh.Lag()), c.mostPeersAreWell() && (was || now >= c.straits.networkSlowUntil)
 	}
 	switch c.straits.check(now, p); {
 	case c.TooSick() && !was:

@@ -20,7 +20,7 @@ The exit codes are a fixed interface, so it got no code of its own. A leaver tha
 
 ## Test
 
-`core`: `TestTheDrainOfANodeThatCannotDeleteAFileEndsAsNotErased`, `TestTheDrainOfANodeWhoseCatalogHangsEndsAndNamesTheDisk` and `TestALeaverWhoseDiskHasStalledIsNamedAsNotErased`. `cli`: `TestADrainFailsIfARunningLeaverHasNotErasedItsDisk`.
+`core`: `TestTheDrainOfANodeThatCannotDeleteAFileEndsAsNotErased`, `TestTheDrainOfANodeWhoseCatalogHangsEndsAndNamesTheDisk` and `TestALeaverWhoseDiskHasStalledIsNamedAsNotErased`. `cli`: `TestADrainFailsIfARunningLeaverHasNotErasedItsDisk` and `TestADrainWaitsAMomentForALeaverWhoseDiskHasStalled`.
 
 ## Cost
 

@@ -218,3 +218,11 @@ func TestADrainFailsIfARunningLeaverHasNotErasedItsDisk(t *testing.T) {
 	sh.run("drain n4").expect(1, "Not erased: n4.", "no queue needs n4 any more")
 	sh.run("status").expect(0, "not erased")
 }
+
+func TestADrainWaitsAMomentForALeaverWhoseDiskHasStalled(t *testing.T) {
+	c := admintest.New(t, 4, 2, 40)
+	c.SetFaults(admintest.Faults{Unerased: true})
+	c.SetDown(true, "n4")
+	step, recovers := func() { c.Step(100) }, func() { c.SetFaults(admintest.Faults{}) }
+	scripted(t, c, pass, step, step, pass, pass, recovers).run("drain n4").expect(0, "Drained n4")
+}

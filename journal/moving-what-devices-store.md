@@ -15,7 +15,7 @@ A move takes several runs, while devices go over one by one. So a topic can chan
 | That record, and a mark on each copy | Chosen |
 
 Only a marked message is replaced, so whatever a client has published at the target stays. The record keeps an unchanged message from coming back. Both are tested and changed in one command, so no client's publish falls between them.
-Our next guess was that any unmarked message is the newer one. On the way back it is the older: it is what stayed behind. So a message that equals what the source once took from here is replaced too, until its topic has been brought once.
+Our next guess was that any unmarked message is the newer one. On the way back it is the older: it is what stayed behind. So a message that equals what the source once took from here is replaced too, but only once, since a device that comes back publishes the same bytes again. A second record notes that, so a move that is taken back and tried again starts afresh.
 Of any other that differs before the first copy we cannot tell, so it is named until the operator clears one of the two.
 The record is among those of restores, and is forgotten as they are. A later run may then bring back a cleared message.
 

@@ -25,3 +25,5 @@ A move from any RabbitMQ that listens for MQTT needs a `--skip` to exit with 0. 
 ## Attack
 
 An independent check moved back from the target. The first fix took the messages that had stayed at the old source for newer ones, kept them, and exited with 0. Those that the other cluster once took are now replaced or cleared. Any other message that differs before the first copy is named, with exit code 3: `TestTheWayBackReplacesTheRetainedMessagesThatStayedAndNamesThoseInDoubt`.
+
+It then tried the move again, which kept what had changed during the first try. A topic that has been moved the other way now counts as never brought: `TestAMoveOfRetainedMessagesUndoesNothingThatAClientDid`. We still miss one that two ways back took with the very same bytes.

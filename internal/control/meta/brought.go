@@ -25,11 +25,15 @@ type BringRetained struct {
 	Source, VHost string
 	Messages      []amqp.Message
 	// Taken has, by key, the BroughtSum of what the source once took from this cluster. Such a message is older than the source's.
+	// That counts once, since a client may publish the same bytes again.
 	Taken map[string]uint64 `cbor:",omitempty"`
 }
 
 // MoveFrom names the record of what has been brought from a cluster. That is never open, and holds no queue.
 func MoveFrom(source string) RestoreScope { return RestoreScope{Backup: "cluster " + source} }
+
+// MoveBackTo names the record of those sums of BringRetained.Taken that have counted.
+func MoveBackTo(source string) RestoreScope { return RestoreScope{Backup: "back to cluster " + source} }
 
 // BroughtSum stands for a message in RestoreRun.Brought. It is zero for none.
 func BroughtSum(m amqp.Message) uint64 {
@@ -50,11 +54,19 @@ func (c BringRetained) apply(s *State) (Result, *Error) {
 	s.isRestoring = true
 	defer func() { s.isRestoring = false }()
 	result, brought := Result{Changed: true}, s.broughtTo(c.VHost, MoveFrom(c.Source))
+	var counted map[string]uint64
+	if len(c.Taken) > 0 {
+		counted = s.broughtTo(c.VHost, MoveBackTo(c.Source))
+	}
 	for _, m := range c.Messages {
 		key, sum := string(m.RoutingKey()), BroughtSum(m)
 		present, exists := v.retained.messages.Get(m.RoutingKey())
 		last, isKnown := brought[key]
-		isClients := exists && !c.hasMarked(present) && (isKnown || c.Taken[key] != BroughtSum(present))
+		taken, isTaken := c.Taken[key]
+		if before, hasCounted := counted[key]; isTaken && (!hasCounted || before != taken) {
+			isKnown = false // It has been moved the other way since.
+		}
+		isClients := exists && !c.hasMarked(present) && (isKnown || taken != BroughtSum(present))
 		switch {
 		case isKnown && last == sum:
 		case isClients && !isKnown && sum != 0 && !bytes.Equal(present.Body(), m.Body()):
@@ -70,7 +82,9 @@ func (c BringRetained) apply(s *State) (Result, *Error) {
 			}
 			retain(s, v, amqp.NewMessage(string(m.Exchange()), key, m.Header().WithField(broughtField, c.Source), m.Body()))
 		}
-		brought[key] = sum
+		if brought[key] = sum; isTaken {
+			counted[key] = taken
+		}
 		result.Ticket++
 	}
 	return result, nil

@@ -14,6 +14,9 @@ func TestAMoveOfRetainedMessagesUndoesNothingThatAClientDid(t *testing.T) {
 		return []amqp.Message{must(mqtt.NewMessage("status", 1, []byte(body)))}
 	}
 	bring := func(body string) Command { return BringRetained{Source: "old", VHost: "/", Messages: message(body)} }
+	bringAfterTaking := func(taken, body string) Command {
+		return BringRetained{Source: "old", VHost: "/", Messages: message(body), Taken: map[string]uint64{"status": BroughtSum(message(taken)[0])}}
+	}
 	publish := func(body string) Command { return PutRetained{VHost: "/", Messages: message(body)} }
 	for i, step := range []struct {
 		cmd  Command
@@ -23,6 +26,8 @@ func TestAMoveOfRetainedMessagesUndoesNothingThatAClientDid(t *testing.T) {
 		{publish(""), ""}, {bring("a"), ""}, {bring("online"), "online"},
 		// The device comes over, and its will follows at the source.
 		{publish("online"), "online"}, {bring("offline"), "online"}, {bring(""), "online"},
+		// The move is taken back, and tried again. The same then happens once more.
+		{bringAfterTaking("online", "away"), "away"}, {publish("online"), "online"}, {bringAfterTaking("online", "offline"), "online"},
 	} {
 		s.run(step.cmd)
 		s = must(Restore(s.Snapshot()))

@@ -57,7 +57,7 @@ func (m *RetainedMove) send(ctx context.Context, vhost string, batch []amqp.Mess
 	for _, message := range batch {
 		key := string(message.RoutingKey())
 		brought[key] = unknownSum // If no answer comes, the target may have either form.
-		if sum := m.taken[vhost][key]; sum != 0 {
+		if sum, isTaken := m.taken[vhost][key]; isTaken {
 			cmd.Taken[key] = sum
 		}
 	}
@@ -80,27 +80,35 @@ func (m *RetainedMove) recall(ctx context.Context, vhost string) error {
 	identify := Query{VHost: vhost, Name: meta.QuarantineQueue} // Only the cluster's ID is wanted.
 	source, sourceErr := m.From.Queues(ctx, identify)
 	target, targetErr := m.To.Queues(ctx, identify)
-	err := cmp.Or(sourceErr, targetErr)
-	if err == nil {
-		m.source = source.Cluster
-		m.taken, err = broughtFrom(ctx, target.Cluster, m.From)
+	if err := cmp.Or(sourceErr, targetErr); err != nil {
+		return err
 	}
-	if err == nil {
-		m.brought, err = broughtFrom(ctx, source.Cluster, m.To)
+	sources, sourceErr := m.From.Records(ctx)
+	targets, targetErr := m.To.Records(ctx)
+	if err := cmp.Or(sourceErr, targetErr); err != nil {
+		return err
 	}
-	return err
+	m.source, m.taken, m.brought = source.Cluster, sumsIn(sources, meta.MoveFrom(target.Cluster)), sumsIn(targets, meta.MoveFrom(source.Cluster))
+	counted := sumsIn(targets, meta.MoveBackTo(source.Cluster))
+	for vhost, brought := range m.brought {
+		for key, taken := range m.taken[vhost] {
+			if sum, hasCounted := counted[vhost][key]; !hasCounted || sum != taken {
+				brought[key] = unknownSum // It has been moved the other way since.
+			}
+		}
+	}
+	return nil
 }
 
-func broughtFrom(ctx context.Context, source string, to Cluster) (map[string]map[string]uint64, error) {
-	runs, err := to.Records(ctx)
-	if err != nil {
-		return nil, err
+func sumsIn(runs []*meta.RestoreRun, scope meta.RestoreScope) map[string]map[string]uint64 {
+	sums := map[string]map[string]uint64{}
+	for _, run := range where(runs, func(run *meta.RestoreRun) bool { return run.RestoreScope == scope }) {
+		for vhost, keys := range run.Brought {
+			sums[vhost] = map[string]uint64{}
+			maps.Copy(sums[vhost], keys)
+		}
 	}
-	brought := map[string]map[string]uint64{}
-	for _, run := range where(runs, func(run *meta.RestoreRun) bool { return run.RestoreScope == meta.MoveFrom(source) }) {
-		maps.Copy(brought, run.Brought)
-	}
-	return brought, nil
+	return sums
 }
 
 // changesSince begins with an empty message for each key that has been cleared, since those make room.

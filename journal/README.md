@@ -11,6 +11,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [where-we-stand](where-we-stand.md) | what to do next, what was seen, and which targets were missed |
 | [figures-of-v0.7.0](figures-of-v0.7.0.md) | the release in turn with v0.5.0, and which of [the earlier figures](figures-before-v0.7.0.md) still hold |
 | [checks-of-v0.6.0](checks-of-v0.6.0.md) | what the independent checks ran, found and left open |
+| [standing-at-v0.7.0](standing-at-v0.7.0.md) | the ranking, leads, checks and runs of CI of that release |
 | [standing-at-v0.5.0](standing-at-v0.5.0.md) | the open bugs, leads and checks of that release |
 | [figures-after-the-release](figures-after-the-release.md) | `049204c` and `dcc3eb0` in turn with `4debcfc`: moves are felt less, and memory under load is worse |
 | [first-release](first-release.md) | the runs of CI, and the targets that were missed, at `4debcfc` |

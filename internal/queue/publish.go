@@ -28,7 +28,8 @@ func (q *Queue) publish(c *Command, at *origin) Code {
 		q.noteLeft(traffic.Duplicate, traffic.Dropped, 1)
 		return OK
 	}
-	if at.hasID && c.isFromPublisher() && q.seen.mayHaveForgotten(e) {
+	isWill := c.Options&(IsFirstWill|IsLaterWill) != 0 // Its sender has flagged it if it should be: a flag keeps one with QoS 0 from every client.
+	if at.hasID && c.isFromPublisher() && !isWill && q.seen.mayHaveForgotten(e) {
 		c.Options |= MayRepeat
 	}
 	before := q.store.ready.published

@@ -62,6 +62,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [stored-result-undoes-its-ack](stored-result-undoes-its-ack.md) | A result that one full queue took and another dead-lettered still undid its ack |
+| [forgotten-ids-drop-wills](forgotten-ids-drop-wills.md) | A session that had forgotten IDs dropped every further will with QoS 0 |
 | [console-misleads-in-four-places](console-misleads-in-four-places.md) | The console denied drops, forgot a good login, and made two poor comparisons |
 | [restore-loses-keys-in-silence](restore-loses-keys-in-silence.md) | A restore could give messages to a queue that lacked the policy for their keys |
 | [migrate-ends-too-soon](migrate-ends-too-soon.md) | `migrate` exited with 0 beside RabbitMQ's delayed exchanges, and after a late limit on the way back |

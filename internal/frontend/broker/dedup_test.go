@@ -53,3 +53,14 @@ func TestAQueueThatHasForgottenAnIDWithinItsWindowFlagsWhatMayBeARepeat(t *testi
 	send("4")
 	r.wantQueue("q", "4")
 }
+
+func TestAQueueThatHasForgottenAnIDFlagsNoFirstWill(t *testing.T) {
+	r := newRig(t)
+	r.connect(1).durable("q", amqp.Table{"x-message-deduplication": true, "x-message-deduplication-size": 1})
+	for _, id := range []string{"1", "2", "3"} {
+		header := amqp.Properties{Headers: amqp.Table{queue.DedupHeader: id}}
+		r.connect(1).PublishWill(amqp.NewMessage("", "q", header.Encode(), []byte(id)), false, false)
+		r.settle()
+	}
+	r.wantQueue("q", "1", "2", "3")
+}

@@ -101,7 +101,7 @@ func (ch *Channel) answeredByQueues(msg publisher.Message, f publisher.Fate) {
 		msg.InPlaceOf.UndoesAcks = true
 		ch.answered(*msg.InPlaceOf, max(f, publisher.Unsaved))
 	case msg.IsTraded:
-		msg.UndoesAcks = f != publisher.Saved && !msg.FoundAllFull // The latter is a dead letter.
+		msg.UndoesAcks = f != publisher.Saved && !msg.FailedOnlyAtLimits // A queue that still refuses it has it as a dead letter.
 		ch.answered(msg, ch.trader.fateOfResent(&msg, f))
 	case mayTrade(&msg, f):
 		if ch.trader == nil {

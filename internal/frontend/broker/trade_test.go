@@ -128,3 +128,17 @@ func TestAJobComesAgainIfItsResultFindsNoRoomBeforeItsWorkerLeaves(t *testing.T)
 		}
 	}
 }
+
+func TestAResultThatOneQueueTakesAndAnotherDeadLettersUndoesNoAck(t *testing.T) {
+	w := newJobSession(t, sender{}, nil)
+	admin, args := w.r.connect(0), deadLetterTo("results", 0)
+	args["x-max-length"], args["x-overflow"] = 1, "reject-publish-dlx"
+	admin.fill("narrow", args, "old")
+	for _, name := range []string{"narrow", "full"} {
+		admin.ok(admin.bind(Binding{Source: "amq.direct", Destination: name, Key: "both"}))
+	}
+	w.transfer("amq.direct", "both")
+	w.wantLeft("a", only(2, 3))
+	w.r.wantQueue("full", "result*")
+	w.r.wantQueue("results", "result")
+}

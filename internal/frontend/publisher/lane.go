@@ -130,9 +130,10 @@ func (ln *lane) Confirm(id uint64, err error) {
 	}
 	ln.resolve()
 	p.FoundFull = p.Terms.RefuseIfFull && err == session.ErrRejected
-	p.foundFull = p.foundFull || err == session.ErrRejected
 	p.saved = p.saved || err == nil
-	p.failed = p.failed || err != nil
+	if err != nil {
+		p.noteRefusal(err)
+	}
 	if isOutage(err) {
 		p.giveUp()
 	}

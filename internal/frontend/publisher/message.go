@@ -27,6 +27,8 @@ type Message struct {
 	FoundFull bool
 	// FoundAllFull says that length limits have refused it, and that no queue has it.
 	FoundAllFull bool
+	// FailedOnlyAtLimits says that length limits have refused it, and that any other queues have it.
+	FailedOnlyAtLimits bool
 	// IsAddressed says that it is neither a broadcast nor for a queue that a server has named, as replies are. It is set only with LastJob.
 	IsAddressed bool
 	// InPlaceOf is set if it stands in the quarantine for a message that had no route.

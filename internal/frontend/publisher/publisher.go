@@ -161,9 +161,15 @@ type flight struct {
 	mayBeSaved    bool // by a queue that has been deleted since
 	mayBeWorkedOn bool // see GoneInDoubt
 	foundFull     bool
+	foundFault    bool // a queue has failed it for another reason
 	hasFallback   bool
 	charged       quota.Size // what it adds to a vhost that has a limit on that
 	itinerary
+}
+
+func (p *flight) noteRefusal(err error) {
+	isFull := err == session.ErrRejected
+	p.failed, p.foundFull, p.foundFault = true, p.foundFull || isFull, p.foundFault || !isFull
 }
 
 func (p *flight) giveUp() { p.failed, p.givenUp = true, true }
@@ -485,7 +491,7 @@ func (pb *Publisher) Confirm(id uint64, err error) {
 	case isOutage(err):
 		p.giveUp()
 	case err != session.ErrGone:
-		p.failed, p.foundFull = true, p.foundFull || err == session.ErrRejected
+		p.noteRefusal(err)
 	case p.hasFallback:
 		pb.b.Bury(p.noteEnd(id))
 	}
@@ -548,6 +554,7 @@ func (p *flight) fate() Fate {
 func (pb *Publisher) answer(p *flight) {
 	msg, f := p.Message, p.fate()
 	msg.FoundAllFull = p.foundFull && !p.saved && !p.mayBeSaved
+	msg.FailedOnlyAtLimits = p.foundFull && !p.foundFault && !p.givenUp
 	pb.noteStored(p)
 	pb.b.publishes.put(p)
 	pb.unanswered--

@@ -4,6 +4,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [stalled-devices-hold-up-a-sound-one](stalled-devices-hold-up-a-sound-one.md) | Devices that stall in their retained messages hold up all messages of a sound one |
 | [removed-node-of-an-old-release-keeps-its-messages](removed-node-of-an-old-release-keeps-its-messages.md) | A removed node that returns with an older release never erases its messages |
 | [killed-mover-drops-a-last-attempt](killed-mover-drops-a-last-attempt.md) | With `--allow-last-attempts`, a mover that is killed makes the source drop the messages on their last attempt |
 | [forgotten-bindings-drop-publishes](forgotten-bindings-drop-publishes.md) | After a recovery of the metadata, publishes for forgotten bindings are confirmed and dropped |

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/drover-mq/drover/test/known"
 )
 
 func TestClientsThatDoNotReadGetOnlyTheRetainedMessagesThatFit(t *testing.T) {
@@ -42,4 +44,23 @@ func TestClientsThatDoNotReadGetOnlyTheRetainedMessagesThatFit(t *testing.T) {
 			truck.expect(large + "^~")
 		}
 	})
+}
+
+func TestClientsThatDoNotReadHoldUpNoOtherClientsMessages(t *testing.T) {
+	known.Bug(t, "stalled-devices-hold-up-a-sound-one", `the client got \[\]`)
+	f := fleet{newRig(t, 1, 3)}
+	f.takeClients(f.nodes...)
+	n, settings := f.nodes[2], strings.Repeat("s", 5<<10)
+	n.loop.Post(func() { n.Devices.Resize(512 << 10) })
+	centre := f.connect(0, "centre")
+	centre.retain("firmware", strings.Repeat("x", 200<<10))
+	centre.retain("settings", settings)
+	for i := range 10 {
+		stalled := f.connect(2, fmt.Sprint("stalled-", i), clean)
+		stalled.SetStalled(true)
+		stalled.subscribe("firmware", 0)
+	}
+	sound := f.connect(2, "sound").subscribe("commands", 1).subscribe("settings", 1)
+	centre.publish("commands", "unlock")
+	sound.expect(settings+"^", "unlock")
 }

@@ -41,6 +41,7 @@ So the promise now says that each ack lets in one message at most, and the case 
 - **The log's models** keep every old seed, and gain others.
 - The malformed packets of MQTT, the WebSocket's close, the console's words, the roll's versions, the two new commands' rows and the deleted formula of growth follow changes that were meant. The restore that names no version is still tested, in `admin`.
 - `TestRabbitMQ4CountsDropsAlike` (not listed) compares more figures. The fake cluster of the API's tests (not listed) now answers with a rate and a growth, and their assertions are the same.
+- `TestAQueueThatIsLedFromOutsideItsGroup…` is new, and its scene was changed after a failure. The reason holds: in the old scene the outsider joins the group, which then converges with the right copies.
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # An independent check of the tests that changed for v0.8.0
 
-An independent check, which wrote none of these changes, read every change since efdab116 to a test that existed then, and to the simulator, the lab, the clients and the list of promises.
+An independent check, which wrote none of these changes, read every change between efdab116 and dcfebacd to a test that existed at the first, and to the simulator, the lab, the clients and the list of promises.
 The model and the planted bugs did not change. No limit was raised, and no seed was dropped.
 
 The authors' reasons are listed by subject: [clocks](clocks-for-v0.8.0.md), [connections and counters](connections-for-v0.8.0.md), [drains](drains-for-v0.8.0.md), [the ends of queues](ends-for-v0.8.0.md),
@@ -48,4 +48,4 @@ So the promise now says that each ack lets in one message at most, and the case 
 - The tests of `multiraft` and `fill` now send large states only in parts, although a cluster sends them whole until its finalize. With parts turned off by hand, every older test of `multiraft` passed.
 - P199 has a new sentence about removals with `no-wait`, which none of its acts plays. The three tests above do.
 - `TestAfterAPauseARequestApplies…` now requires that a *connected* client's removal with `no-wait` is refused after a pause of 600 ms. RabbitMQ would carry it out. The client is told.
-- In that run of `half-dead-leaver`, a leaver whose syncs only took 1.2 s first gave the exit code 1, with the advice to destroy its disk. It had erased it 7 s later. The act asks again after a 1, as it always did, and so passes.
+- In that run of `half-dead-leaver`, a leaver whose syncs only took 1.2 s first gave the exit code 1, with the advice to destroy its disk. It had erased it 7 s later. The act asks again after a 1, as it always did, and so passes. The drain now watches such a leaver for a moment first (693504d5).

@@ -99,8 +99,22 @@ func (s *Steward) reviewArrears() {
 // isTooFarBehind reports whether a message would leave a voter lacking more than it has room for.
 func (s *Steward) isTooFarBehind(n ident.Node, r room.Request) bool {
 	owedBytes := s.arrears.byNode[n]
-	if owedBytes == 0 || !s.mesh.Windows.WouldAdmit(n, r) {
+	return owedBytes > 0 && s.mesh.Windows.WouldAdmit(n, r) && owedBytes+r.AheadBytes+r.Bytes > s.arrearsMax(n)
+}
+
+// mayLagBehind reports whether a voter only lags, and could lack all of the queue. A new leader knows that without any count.
+func (s *Steward) mayLagBehind(id ident.Group, n ident.Node, r room.Request) bool {
+	if !s.mesh.Windows.OnlyLags(n, r) {
 		return false
+	}
+	stats, _ := s.queues.Stats(id)
+	return stats.Bytes <= s.arrearsMax(n)
+}
+
+// arrearsMax is this node's share of n's free space.
+func (s *Steward) arrearsMax(n ident.Node) int64 {
+	if s.cluster == nil {
+		return 0
 	}
 	leaders := 0
 	for _, other := range s.cluster.Nodes {
@@ -108,5 +122,5 @@ func (s *Steward) isTooFarBehind(n ident.Node, r room.Request) bool {
 			leaders++
 		}
 	}
-	return owedBytes+r.AheadBytes+r.Bytes > s.mesh.Windows.Offered(n).ArrearsBytes(leaders)
+	return s.mesh.Windows.Offered(n).ArrearsBytes(leaders)
 }

@@ -113,7 +113,7 @@ func (s *Steward) LacksRoom(id ident.Group, config member.Config, r room.Request
 			return m.Node
 		case s.mesh.Windows.Room(m.Node).Admits(r):
 			withRoom = append(withRoom, m.Replica)
-		case s.mayLeaveBehind(id, m.Node), s.mesh.Windows.OnlyLags(m.Node, r):
+		case s.mayLeaveBehind(id, m.Node), s.mayLagBehind(id, m.Node, r):
 			leftBehind = m.Node
 		default:
 			return m.Node

@@ -120,3 +120,23 @@ func TestADiskThatIsFilledInAnInstantStallsNoLog(t *testing.T) {
 		t.Errorf("its log has stalled for %v", n.Log.Stalled())
 	}
 }
+
+func TestAFollowerThatFellBehindCatchesUpOnDisksAsFullAsItsPeers(t *testing.T) {
+	known.Bug(t, "lagging-follower-cannot-catch-up-on-full-disks", "it still lacks")
+	r := newRig(t, 1, 3)
+	for _, n := range r.nodes {
+		n.disk.SetCapacity(8 << 20)
+	}
+	q := r.declare(r.nodes[0], "q")
+	r.converge(r.nodes[0])
+	leader := r.leaderOf(q.Group)
+	slow := except(r.nodes, leader)[0]
+	slow.disk.SetCapacity(7 << 20) // Its share of the disk is a little smaller.
+	r.capLinksTo(4<<10, slow)      // It soon counts as down.
+	r.client(leader, q).keepSending(32<<10, 100*ms)
+	r.RunFor(45 * time.Second)
+	r.capLinksTo(0)
+	if r.RunFor(time.Minute); slow.Raft.Replica(q.Group).LacksRoom() {
+		t.Errorf("it still lacks %d bytes", slow.Raft.Replica(q.Group).MissingBytes())
+	}
+}

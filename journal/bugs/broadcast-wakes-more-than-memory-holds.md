@@ -16,7 +16,7 @@ Copies pay into an account. As it fills, the heavy vhost's queues board at once,
 
 ## Test
 
-`TestABroadcastWakesNoMoreQueuesThanThereIsMemoryForAndHoldsUpNobodyElse`, `TestOneCrowdedFollowerSlowsABroadcast` and `TestANodeWithTooManyQueuesAwakeRecovers` fail without the account. `TestABroadcastThatWaitsForMemoryOutlastsACrash` checks the order of what had to wait, and `TestNoPublishWakesAQueueWhileThoseAwakeCannotMakeRoom` the last step.
+`TestABroadcastWakesNoMoreQueuesThanThereIsMemoryForAndHoldsUpNobodyElse`, `TestOneCrowdedFollowerSlowsABroadcast` and `TestANodeWithTooManyQueuesAwakeRecovers` cover the account. Only the second was seen to fail without its fix. `TestABroadcastThatWaitsForMemoryOutlastsACrash` checks the order of what had to wait, and `TestNoPublishWakesAQueueWhileThoseAwakeCannotMakeRoom` the last step.
 
 ## Cost
 

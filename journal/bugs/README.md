@@ -109,6 +109,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [suspended-node-confirms-past-a-binding](suspended-node-confirms-past-a-binding.md) | A machine that was suspended confirmed under a lease that had ended |
 | [retained-pages-pass-the-memory-limit](retained-pages-pass-the-memory-limit.md) | Devices that did not read their retained messages took a node past its memory limit |
 | [wildcards-over-retained-topics-stall-other-vhosts](wildcards-over-retained-topics-stall-other-vhosts.md) | A wildcard over many retained topics stalled other vhosts |
+| [restored-voters-have-the-true-metadata-erased](restored-voters-have-the-true-metadata-erased.md) | A report from restored machines had the true voters erase the metadata |
 | [metadata-snapshot-is-one-buffer](metadata-snapshot-is-one-buffer.md) | Large metadata took voters past their memory limit, and could not be sent to a new one |
 | [limit-on-moves-lets-a-window-of-entries-pass](limit-on-moves-lets-a-window-of-entries-pass.md) | A limit on moves let many small copies pass at once |
 | [revocation-does-not-name-silent-nodes](revocation-does-not-name-silent-nodes.md) | A revocation was answered as done, without a word of the silent nodes that lacked it |

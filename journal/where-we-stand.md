@@ -11,13 +11,14 @@ The designs behind the fixes are [a message needs a reason to go](a-message-need
 
 | kind | bug | what is left to try |
 |---|---|---|
-| loss | [An AMQP 1.0 worker ignores an outcome](bugs/late-ack-follows-an-unread-rejection.md) | Only an ack within 50 ms is covered. [That fix](a-result-in-exchange-for-its-job.md) bred three bugs, and lets a queue pass its limit. Weigh it again. |
+| loss | [An AMQP 1.0 worker ignores an outcome](bugs/late-ack-follows-an-unread-rejection.md) | Only an ack within 50 ms is covered. [That fix](a-result-in-exchange-for-its-job.md) bred four bugs, and lets a queue pass its limit. Weigh it again. |
 | loss | [A request behind a proxy](bugs/request-behind-a-proxy-takes-later-messages.md) | A round trip, where the library answers one. No attempt yet. |
 | loss | [Forgotten bindings](bugs/forgotten-bindings-drop-publishes.md), [a killed mover](bugs/killed-mover-drops-a-last-attempt.md), [stripped fields](bugs/migrate-from-rabbitmq-strips-amqp-1-0.md) | See each file. |
 | loss | [Snapshots of most disks](bugs/snapshots-of-most-disks-lose-messages.md) | Probably no fix. |
 | wrong answer | [Keys](bugs/keys-lose-their-order-or-their-one-holder.md), [order behind a proxy](bugs/consumer-overtakes-behind-a-proxy.md), [a late first delivery](bugs/first-delivery-is-read-after-its-repeat.md), [large commits](bugs/some-commits-are-not-atomic.md), [QoS 2](bugs/mqtt-repeats-after-a-failure.md), [a publish after its will](bugs/publish-follows-its-will.md) | Holding moved keys back. |
 | security | [A deleted administrator](bugs/deleted-administrator-can-waive.md), [access that outlasts its removal](bugs/access-outlasts-its-removal.md), [an old removed node](bugs/removed-node-of-an-old-release-keeps-its-messages.md) | Each has an unbuilt cure. |
 | wrong answer | The rest of [the README's list](../README.md#what-is-open) | Each has an unbuilt cure, but for amqplib's close. |
+| hang | Two that fixes brought: [a lagging follower on full disks](bugs/lagging-follower-cannot-catch-up-on-full-disks.md), and [stalled devices](bugs/stalled-devices-hold-up-a-sound-one.md) | See each file. |
 | hang | The stalls on full disks and under the memory alarm, and the others in the known issues | Most had no work. |
 
 Nobody has yet tried to refute the claims that the proxy's bugs, the late delivery and the snapshots have no fix.
@@ -41,11 +42,11 @@ Models made these, on real processes and a crowded machine. Each find had a cont
 | the fixes of clocks, ends and connections | to `ea89ba53` | 2 losses, 2 wrong answers, 2 needless refusals, 1 stall | fixed; six were new |
 | the fixes of MQTT | to `f085156d` | 4 losses, 2 hangs, 1 lock-out | fixed; six were new |
 | the fixes of backups and moves | to `d57c5d32` | 3 losses, 2 wrong answers, 5 hangs | fixed; seven were new |
-| the fixes of drains, disks and memory | to `dcd9aa4f` | 1 hang | fixed; it was new |
-R2ROW
+| the fixes of drains, disks and memory | to `dcd9aa4f` | 1 hang | new; [a part is open](bugs/lagging-follower-cannot-catch-up-on-full-disks.md) |
+| a record against the promises, 169,000 confirms over three protocols, and the latest fixes | to `e52e8635` | 3 losses, 1 wrong answer, 1 hang | a result that takes another route and [stalled devices](bugs/stalled-devices-hold-up-a-sound-one.md) are open; three were new |
 
-**The fixes bred about one new bug for every three that they ended,** and the second round of fixes has had little checking. [Changed tests](test-changes/check-for-v0.8.0.md) had a check of their own.
-The whole promise check, and the main job under fresh faults at 48 nodes and on dense ones, have not run on this code.
+**Of the 30 finds in the fixed code, 23 came with the fixes,** and the second round of fixes has had little checking. [Changed tests](test-changes/check-for-v0.8.0.md) had a check of their own.
+The whole promise check, which is not in CI and may have outdated acts, and the main job under fresh faults at 48 nodes and on dense ones, have not run on this code.
 
 ## Leads
 
@@ -69,6 +70,8 @@ By reading:
 - A result whose verdict is lost can be both consumed and quarantined. One for a delayed exchange that is deleted before the commit is dropped.
 - A publish that waits for room can be passed by a later purge of its own channel.
 - A device that returns through a cut-off node which it never used does not put off its session's expiry.
+- [A forked configuration](bugs/restored-voters-have-the-true-metadata-erased.md) still reaches the leader's view of the metadata's group.
+- The window for moves paces neither a node's intake of the plan nor fetched bytes.
 - A change of rights reviews all of a user's connections in one turn.
 
 ## What the fixes cost

@@ -28,6 +28,13 @@ func (el *election) awaitsSlowVote() bool {
 	return isCandidate && el.now()-el.preVotedAt < 4*peer.SlowSyncMax && el.r.members.majorityPresent() && !el.hasHealthyMajority()
 }
 
+// awaitsSlowCandidate reports whether a follower that needs a sick node has just been asked for its vote. To stand now would depose
+// the winner before it has been heard, and each further election costs several of that node's syncs.
+func (el *election) awaitsSlowCandidate() bool {
+	wasJustAsked := el.r.soft.RaftState == raft.StateFollower && el.yieldedAt != 0 && el.now()-el.yieldedAt < campaignGap
+	return wasJustAsked && el.r.members.majorityPresent() && !el.hasHealthyMajority()
+}
+
 // challenges reports whether this replica should stand although it has a leader.
 func (el *election) challenges() bool {
 	r := el.r

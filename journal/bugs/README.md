@@ -64,6 +64,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [close-refuses-a-result-and-counts-its-ack](close-refuses-a-result-and-counts-its-ack.md) | An orderly close in a full vhost refused a worker's result, and counted its ack |
 | [voter-deposes-a-slow-winner](voter-deposes-a-slow-winner.md) | A voter deposed the slow candidate that it had just elected |
 | [stored-result-undoes-its-ack](stored-result-undoes-its-ack.md) | A result that one full queue took and another dead-lettered still undid its ack |
 | [forgotten-ids-drop-wills](forgotten-ids-drop-wills.md) | A session that had forgotten IDs dropped every further will with QoS 0 |

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/test/known"
 )
@@ -141,4 +142,38 @@ func TestAResultThatOneQueueTakesAndAnotherDeadLettersUndoesNoAck(t *testing.T) 
 	w.wantLeft("a", only(2, 3))
 	w.r.wantQueue("full", "result*")
 	w.r.wantQueue("results", "result")
+}
+
+func TestAJobComesAgainIfItsWorkersCloseRefusesItsResult(t *testing.T) {
+	large := strings.Repeat("r", 50_000) // More than a worker's advance.
+	for name, begin := range map[string]func(*testing.T) (r *rig, jobs string, ch *Channel, publish func()){
+		"AMQP 1.0": func(t *testing.T) (*rig, string, *Channel, func()) {
+			w := newJobSession(t, sender{}, nil)
+			return w.r, "jobs", w.Channel, func() {
+				ticket := w.ticket()
+				w.Transfer(ticket, amqp.NewMessage("", "results", amqp.Properties{}.Encode(), []byte(large)), true, false, w.lastTag)
+			}
+		},
+		"AMQP 0-9-1 with confirms": func(t *testing.T) (*rig, string, *Channel, func()) {
+			r := newRig(t)
+			w := newLaborer(r, 1, nil, nil, "1", "2", "3")
+			w.sink = w.app // It writes at once.
+			return r, "in", w.Channel, func() { w.send("", "out", large) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, jobs, ch, publish := begin(t)
+			r.limitStoredBytes(0)
+			r.world.RunFor(5 * time.Second)
+			publish()
+			ch.Settle(1, false, Ack)
+			r.world.RunFor(time.Second)
+			isClosed := false
+			ch.Close(func() { isClosed = true })
+			r.world.RunFor(5 * time.Second)
+			if left := r.ready(jobs); left != 3 || !isClosed {
+				t.Errorf("%d of 3 jobs are left, and the close is answered: %v", left, isClosed)
+			}
+		})
+	}
 }

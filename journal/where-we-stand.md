@@ -93,3 +93,4 @@ Only the last run had a quiet host. In the four with like disturbance, a publish
 | commit | seconds | result |
 |---|---|---|
 | `a84244fa` | 2,461 | failed, and was stopped near its end, under a load of 110: the linter, six tests, and two tests under the race detector that passed their 30 minutes |
+| `25926b22` | about 2,100 | failed, under load: five tests. Three led to fixes of the product, one to a change of a runbook's words, and one new test could miss the block that it waited for |

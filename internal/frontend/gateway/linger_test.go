@@ -80,8 +80,8 @@ func closeAsAmqplibDoes(t *testing.T, prepare func(*amqp091.Connection, *amqp091
 			socket, err = net.Dial(network, addr)
 			return socket, err
 		}})
-		prepare(conn, ch)
 		blocks := conn.NotifyBlocked(make(chan amqp091.Blocking, 2))
+		prepare(conn, ch) // It may publish, and so bring the block.
 		for range messages {
 			check(t, ch.Publish("", "q", false, false, amqp091.Publishing{Body: []byte("m")}))
 		}

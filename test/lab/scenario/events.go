@@ -39,6 +39,8 @@ var actions = map[string]struct {
 	"kill":            {true, (*run).kill},
 	"power-cut":       {true, (*run).powerCut},
 	"wipe":            {true, (*run).wipe},
+	"copy-disk":       {true, (*run).copyDisk},
+	"old-disk":        {true, (*run).oldDisk},
 	"terminate":       {true, (*run).terminate},
 	"pause":           {true, (*run).pause},
 	"resume":          {true, (*run).revive},
@@ -110,7 +112,7 @@ func (r *run) move(ctx context.Context) error {
 }
 
 func (r *run) play(ctx context.Context, e Event) error {
-	if err := rig.Sleep(ctx, e.After); err != nil {
+	if err := rig.Sleep(ctx, e.After+time.Duration(r.random.Float64()*float64(e.Jitter))); err != nil {
 		return err
 	}
 	nodes, err := r.selectNodes(ctx, e.Nodes)
@@ -319,6 +321,19 @@ func (r *run) wipe(ctx context.Context, s step) error {
 	return errors.Join(r.kill(ctx, s), together(s.nodes, (*cluster.Node).Wipe))
 }
 
+// copyDisk takes a snapshot of a disk, for which its node stands still.
+func (r *run) copyDisk(_ context.Context, s step) error {
+	return together(s.nodes, func(n *cluster.Node) error {
+		n.Pause()
+		defer n.Resume()
+		return n.Backup()
+	})
+}
+
+func (r *run) oldDisk(ctx context.Context, s step) error {
+	return errors.Join(r.powerCut(ctx, s), together(s.nodes, (*cluster.Node).Restore))
+}
+
 func (r *run) terminate(ctx context.Context, s step) error {
 	// The loss is dated before the signal, so a queue is excused only until its next
 	// confirm, which may well be the old leader's, and not for the whole of the stop.
@@ -408,6 +423,7 @@ func (r *run) awaitDone(ctx context.Context, _ step) error {
 	}
 	g := r.watcher.goal()
 	r.balance(g.inventory)
+	r.harm.After = g.inventory.Queues
 	r.figures["moved_copies"] = float64(movedCopies(r.harm.Before, g.inventory.Queues))
 	if g.recoveredAt > 0 {
 		r.figures["done_after_heal_s"] = max(0, g.doneAt-g.recoveredAt).Seconds()

@@ -1,12 +1,14 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -52,7 +54,9 @@ type run struct {
 	harm       timeline.Harm
 	failedAt   history.Time   // of the first node to fail
 	before     observe.Status // before the events
-	partner    string         // chosen once, so that the script can name it again
+	random     *rand.Rand
+	drawn      map[string]*cluster.Node // by selector
+	partner    string                   // chosen once, so that the script can name it again
 	stopDrains []context.CancelFunc
 	watcher    *watcher
 	trace      *fleet.Trace // if Options.Trace
@@ -75,6 +79,11 @@ func Run(ctx context.Context, s *Scenario, options Options) (*report.Report, err
 	base.Untimed = options.Drain != nil
 	r := &run{Rig: base, scenario: s, options: options, figures: base.Report.Figures,
 		harm: timeline.Harm{Leaving: map[string]bool{}, Failed: map[string]bool{}, Orphaned: map[string]history.Time{}}}
+	seed := cmp.Or(s.Draw, rand.Uint64N(1e6)+1)
+	r.random, r.drawn = rand.New(rand.NewPCG(seed, 0)), map[string]*cluster.Node{}
+	if s.leavesToChance() {
+		r.Logf("the events are drawn with --set draw=%d", seed)
+	}
 	guarded, release := r.Guard(ctx)
 	defer release()
 	guarded, r.abort = context.WithCancelCause(guarded)

@@ -37,6 +37,7 @@ type Scenario struct {
 	Settle  time.Duration `yaml:"settle"`  // load after the events are done
 	Timeout time.Duration `yaml:"timeout"` // for each wait in the script
 	Events  []Event       `yaml:"events"`
+	Draw    uint64        `yaml:"draw"` // the seed of what the events leave to chance; by default, a new one
 
 	// Targets for figures of the summary. Missing one is reported, but is no violation.
 	AtMost  map[string]float64 `yaml:"at_most"`
@@ -45,7 +46,8 @@ type Scenario struct {
 
 // Event is one step of the script.
 type Event struct {
-	After  time.Duration  `yaml:"after"` // the wait since the step before
+	After  time.Duration  `yaml:"after"`  // the wait since the step before
+	Jitter time.Duration  `yaml:"jitter"` // up to so much is added to it
 	Do     string         `yaml:"do"`
 	Nodes  []string       `yaml:"nodes"`  // selectors
 	To     []string       `yaml:"to"`     // cut: lose only what Nodes send to these
@@ -152,6 +154,10 @@ func (s *Scenario) validate() error {
 
 func (s *Scenario) does(action string) bool {
 	return slices.ContainsFunc(s.Events, func(e Event) bool { return e.Do == action })
+}
+
+func (s *Scenario) leavesToChance() bool {
+	return slices.ContainsFunc(s.Events, func(e Event) bool { return e.Jitter > 0 || slices.ContainsFunc(e.Nodes, isDrawn) })
 }
 
 // NeedsFaultBinary reports whether only a drover built with `-tags faults` can play the scenario.

@@ -3,6 +3,7 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -44,6 +45,9 @@ func (r *run) selectAll(ctx context.Context, name string) ([]*cluster.Node, erro
 			return name == n.Name || name == n.Rack || name == n.Zone && name != "" || name == "all"
 		})
 	}
+	if isDrawn(name) {
+		return r.draw(name), nil
+	}
 	switch spec := r.scenario.Load; name {
 	case "metadata-leader":
 		status, err := r.watcher.observer().API().Status(ctx)
@@ -68,6 +72,30 @@ func (r *run) selectAll(ctx context.Context, name string) ([]*cluster.Node, erro
 		return named(r.partner), nil
 	}
 	return named(name), nil
+}
+
+func isDrawn(selector string) bool { return strings.HasPrefix(selector, "any-") }
+
+// draw gives each selector a node of its own, which it keeps. "any-r6-a" draws from a rack or a zone, and "any-a" from the nodes that no event drains by name.
+func (r *run) draw(selector string) []*cluster.Node {
+	if r.drawn[selector] == nil {
+		from, _, isNarrowed := strings.Cut(strings.TrimPrefix(selector, "any-"), "-")
+		free := r.Where(func(n *cluster.Node) bool {
+			names := func(s string) bool { return s == n.Name || s == n.Rack || s == n.Zone }
+			drains := func(e Event) bool { return e.Do == "drain" && slices.ContainsFunc(e.Nodes, names) }
+			if slices.Contains(slices.Collect(maps.Values(r.drawn)), n) {
+				return false
+			} else if isNarrowed {
+				return names(from)
+			}
+			return !slices.ContainsFunc(r.scenario.Events, drains)
+		})
+		if len(free) == 0 {
+			return nil
+		}
+		r.drawn[selector] = free[r.random.IntN(len(free))]
+	}
+	return []*cluster.Node{r.drawn[selector]}
 }
 
 // findPartner returns the staying node that shares most queues with the nodes that are

@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/test/lab/history"
@@ -28,6 +29,7 @@ type Harm struct {
 	Leaving map[string]bool // nodes that were drained or failed
 	Failed  map[string]bool
 	Before  []history.Placement // where the copies were until then
+	After   []history.Placement // where they were in the end, if that is known
 	// Orphaned says when each queue first lost its leader, if it did.
 	Orphaned map[string]history.Time
 }
@@ -49,12 +51,16 @@ type Builder struct {
 	from, to history.Time
 	harm     Harm
 	before   map[string]history.Placement
+	after    map[string][]string // voters
 	lines    []Timeline
 }
 
 // NewBuilder covers the publishes that were due from one time up to another.
 func NewBuilder(from, to history.Time, harm Harm) *Builder {
-	b := &Builder{from: from, to: to, harm: harm, before: map[string]history.Placement{}}
+	b := &Builder{from: from, to: to, harm: harm, before: map[string]history.Placement{}, after: map[string][]string{}}
+	for _, q := range harm.After {
+		b.after[q.Name] = q.Voters
+	}
 	for _, q := range harm.Before {
 		b.before[q.Name] = q
 	}
@@ -115,9 +121,20 @@ func (b *Builder) stays(node string, opened, at history.Time) bool {
 	return !b.harm.Leaving[node] && opened <= at
 }
 
+// keptMajority counts the nodes that a queue has moved to as well, since they may have been voters when they failed.
+func (b *Builder) keptMajority(queue string) bool {
+	before, failed := b.before[queue].Voters, 0
+	for node := range b.harm.Failed {
+		if slices.Contains(before, node) || slices.Contains(b.after[queue], node) {
+			failed++
+		}
+	}
+	return failed == 0 || 2*failed < len(before)
+}
+
 // classifier returns a function that says how many classes a publish of q is in.
 func (b *Builder) classifier(q *history.Queue) func(history.Publish) int {
-	majority := HasMajority(b.before[q.Name], b.harm.Failed)
+	majority := b.keptMajority(q.Name)
 	failedAt, leaderFailed := b.harm.Orphaned[q.Name]
 	ledAgain := never
 	for _, p := range q.Publishes {

@@ -48,6 +48,17 @@ func TestLatencyRunsFromTheIntendedTime(t *testing.T) {
 	}
 }
 
+func TestANodeThatAQueueHasMovedToCountsAgainstItsMajority(t *testing.T) {
+	failed := map[string]bool{"a": true, "d": true}
+	harm := Harm{Leaving: failed, Failed: failed, Before: []history.Placement{{Name: "q", Voters: []string{"a", "b", "c"}}}}
+	for target, want := range map[string]int64{"d": 0, "e": 1000} {
+		harm.After = []history.Placement{{Name: "q", Voters: []string{"a", "b", target}}}
+		if got := build(steadyQueue(), harm)[Majority].Sum().Confirm.Finite(); got != want {
+			t.Errorf("after a move to %s, %d publishes had a majority", target, got)
+		}
+	}
+}
+
 func TestClasses(t *testing.T) {
 	q := steadyQueue()
 	for i := 501; i < 600; i++ {
@@ -93,7 +104,7 @@ func TestClassesFollowTheLeaderAtTheFault(t *testing.T) {
 		{"it had been handed to, and failed a second after another", "b", map[string]history.Time{"q": 5 * time.Second}, true},
 	} {
 		failed := map[string]bool{c.failed: true}
-		lines := build(q, Harm{failed, failed, before, c.orphaned})
+		lines := build(q, Harm{Leaving: failed, Failed: failed, Before: before, Orphaned: c.orphaned})
 		for _, class := range []string{WithLeader, LeaderAlive} {
 			if stall := lines[class].Sum().Stall; (stall < 100*time.Millisecond) != c.excused {
 				t.Errorf("%s: %s stalled for %v", c.name, class, stall)

@@ -4,7 +4,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/url"
 	"strings"
 	"sync"
 	"testing"
@@ -101,38 +100,6 @@ func TestNoUnflaggedDeliveryIsReadAfterItsRepeat(t *testing.T) {
 	slow.down.Unlock()
 	if first, isOpen := <-deliveries; isOpen && repeat.Redelivered && !first.Redelivered {
 		t.Error("it came unflagged after its repeat")
-	}
-}
-
-func TestADeletedAdministratorCannotProceedWithoutSilentNodes(t *testing.T) {
-	known.Bug(t, "deleted-administrator-can-waive", "the deleted administrator was let in")
-	h := startCluster(t, 3)
-	stale, other := h.node(2), h.node(0)
-	apiOf(other).do(t, "PUT /api/users/ann", `{"password": "a-password", "tags": "administrator"}`, nil)
-	address, err := url.Parse(string(apiOf(stale)))
-	must(t, err)
-	address.User = url.UserPassword("ann", "a-password")
-	eventually(t, "it knows the user", func() bool { return api(address.String()).try(t, "GET /api/whoami", "", nil) == http.StatusOK })
-	stale.Pause()
-	eventually(t, "it shows as down", func() bool {
-		out, _ := h.Command(t.Context(), other, "status").Output()
-		return strings.Contains(string(out), "node_down")
-	})
-	eventually(t, "the user is deleted", func() bool {
-		status := apiOf(other).try(t, "DELETE /api/users/ann", "", nil)
-		return status == http.StatusNoContent || status == http.StatusNotFound
-	})
-	h.node(0).Kill()
-	h.node(1).Kill()
-	stale.Resume()
-
-	status := 0
-	eventually(t, "it judges the login", func() bool {
-		status = api(address.String()).try(t, "POST /v1/proceed-without", "{}", nil)
-		return status < http.StatusInternalServerError
-	})
-	if status == http.StatusOK {
-		t.Error("the deleted administrator was let in")
 	}
 }
 

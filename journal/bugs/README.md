@@ -20,7 +20,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [good-jobs-reach-the-quarantine](good-jobs-reach-the-quarantine.md) | Good jobs can reach the quarantine |
 | [keys-lose-their-order-or-their-one-holder](keys-lose-their-order-or-their-one-holder.md) | A key can have two holders or lose its order, and a short cut repeats acked messages |
 | [reports-that-mislead](reports-that-mislead.md) | Some reports leave things out |
-| [deleted-administrator-can-waive](deleted-administrator-can-waive.md) | A deleted administrator can run `proceed-without` at a node that missed the deletion |
 | [first-delivery-is-read-after-its-repeat](first-delivery-is-read-after-its-repeat.md) | An unflagged delivery can be read after its flagged repeat |
 | [consumer-overtakes-behind-a-proxy](consumer-overtakes-behind-a-proxy.md) | A consumer whose close a proxy holds back gets later messages before its own |
 | [request-behind-a-proxy-takes-later-messages](request-behind-a-proxy-takes-later-messages.md) | A purge, delete, unbind or cancel that a proxy holds back takes effect after its client has given up |
@@ -64,6 +63,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [deleted-administrator-can-waive](deleted-administrator-can-waive.md) | A deleted administrator can run `proceed-without` at a node that missed the deletion |
 | [close-refuses-a-result-and-counts-its-ack](close-refuses-a-result-and-counts-its-ack.md) | An orderly close in a full vhost refused a worker's result, and counted its ack |
 | [voter-deposes-a-slow-winner](voter-deposes-a-slow-winner.md) | A voter deposed the slow candidate that it had just elected |
 | [stored-result-undoes-its-ack](stored-result-undoes-its-ack.md) | A result that one full queue took and another dead-lettered still undid its ack |

@@ -1,19 +1,30 @@
 # A deleted administrator can run `proceed-without` at a node that missed the deletion
 
-Status: open
+Status: fixed
 
 ## How it showed
 
-A node is cut off, down or stalled while an administrator is deleted. [The answer to the deletion names that node.](deleted-user-returns-after-a-crash.md) While it cannot reach the metadata, it still takes that user's `drover proceed-without`, which can lose data.
+A node is cut off, down or stalled while an administrator is deleted. [The answer to the deletion names that node.](deleted-user-returns-after-a-crash.md) While it could not reach the metadata, it still took that user's `drover proceed-without`, which can lose data.
 
 ## Cause
 
-The command exists for a node that cannot reach the metadata, so it must go by the users that it knows.
+The command exists for a node that cannot reach the metadata, so it went by the users that this one node knew.
 
 ## Fix
 
-Not built: to ask for the cluster's secret too. That changes a documented command.
+The command already asks every node what it waits for. Each now adds its operators if they are of a later version, which it also keeps on disk. The waiver is refused if the latest of them lack that administrator with that password.
+It is also refused unless a majority of the metadata's voters has answered, since a minority may all have missed the deletion. No queue can go on without that majority anyway. The cluster's secret, with `--at`, needs no such check.
+
+To demand the secret always was the first idea. It would have changed the documented command for its usual case, a power cut beside one dead node.
+
+## Limits
+
+Such a user can still read the status at that node. If a voter dies between storing the deletion and hearing that it is committed, it does not know of it either, and then the deletion's answer names it.
 
 ## Tests
 
-`interop.TestADeletedAdministratorCannotProceedWithoutSilentNodes`.
+`interop`: `TestADeletedAdministratorCannotProceedWithoutSilentNodes`. `admin`: `TestAWaiverGoesByTheLatestOperatorsThatAnyNodeKnows`. `core`: `TestASurveyBringsTheOperatorsThatItsNodeHasMissed`.
+
+## Cost
+
+A waiver at a minority of the voters needs the secret.

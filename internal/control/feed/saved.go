@@ -38,7 +38,7 @@ func (s *saver) note(next *meta.Cluster) {
 	s.latest = next
 	hasRevocation := old == nil || old.Revoked != next.Revoked
 	switch {
-	case hasRevocation && !reflect.DeepEqual(s.operators, operatorsOf(next)):
+	case hasRevocation && !s.hasOperatorsOf(next):
 		s.save()
 		s.syncs++
 		s.store.Sync(func() {
@@ -60,16 +60,19 @@ func (s *saver) advance() {
 	}
 }
 
-func operatorsOf(c *meta.Cluster) []meta.User {
-	return slices.AppendSeq(slices.Clone(c.Remembered), c.Operators())
+func (s *saver) hasOperatorsOf(c *meta.Cluster) bool {
+	operators, _ := c.KnownOperators()
+	return reflect.DeepEqual(s.operators, operators)
 }
 
 func (s *saver) save() {
 	s.timer.Stop()
 	c := s.latest
-	s.operators = operatorsOf(c)
+	operators, version := c.KnownOperators()
+	s.operators = operators
 	s.store.Put(storeKey, meta.Encode(protocol.ClusterChange{
-		ID: c.ID, Nodes: c.Nodes, Voters: c.Voters, Moves: c.Moves, Upgrade: c.Upgrade, Earmarks: c.Earmarks, Access: &meta.ListedAccess{Users: s.operators},
+		ID: c.ID, Nodes: c.Nodes, Voters: c.Voters, Moves: c.Moves, Upgrade: c.Upgrade, Earmarks: c.Earmarks,
+		Access: &meta.ListedAccess{Users: operators}, OperatorsVersion: version,
 	}))
 }
 

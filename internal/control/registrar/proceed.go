@@ -25,6 +25,20 @@ type Survey struct {
 	Rivals meta.Rivals
 	// Disks has the evidence on those of Running that are in doubt.
 	Disks []DiskEvidence
+	// Later are the latest operators that any of Running knows, if those are later than this node's.
+	Later *Operators
+}
+
+// Operators are the users with a role, in one version of the rights.
+type Operators struct {
+	Version uint64
+	Users   []meta.User
+}
+
+// HasMajorityOf reports whether most of some nodes have answered.
+func (s Survey) HasMajorityOf(nodes []ident.Node) bool {
+	silent := slices.DeleteFunc(slices.Clone(nodes), func(n ident.Node) bool { return slices.Contains(s.Running, n) })
+	return 2*len(silent) < max(len(nodes), 1)
 }
 
 // Waivable returns the disks that an operator gives up by naming some nodes. A name stands for each
@@ -100,17 +114,29 @@ type request struct {
 	By    string
 	// OnlyDisk asks for nothing but reply.Disk.
 	OnlyDisk bool `cbor:",omitempty"`
+	// OperatorsAfter asks for reply.Operators too, if theirs is a later version.
+	OperatorsAfter *uint64 `cbor:",omitempty"`
 }
 
 type reply struct {
 	Waits map[ident.Node]Wait
 	Names map[ident.Node]string
 	Disk  *DiskEvidence `cbor:",omitempty"`
+
+	Operators *Operators `cbor:",omitempty"`
 }
 
 // Survey asks every node what it waits for, and changes nothing.
 func (w *Waits) Survey(done func(Survey)) {
-	w.survey(w.everybody(), request{}, withRivals(w.openRivals(), done))
+	known := w.operators().Version
+	w.survey(w.everybody(), request{OperatorsAfter: &known}, withRivals(w.openRivals(), done))
+}
+
+func (w *Waits) operators() (o Operators) {
+	if c := w.feed.Cluster(); c != nil {
+		o.Users, o.Version = c.KnownOperators()
+	}
+	return o
 }
 
 func withRivals(rivals meta.Rivals, done func(Survey)) func(Survey) {
@@ -207,7 +233,13 @@ func (w *Waits) answer(req request, send func(reply)) {
 			"by", req.By, "queues", waits[n].Queues, "metadata", waits[n].Metadata)
 		w.evidence.Waive(n)
 	}
-	send(reply{waits, w.names(waits), disk})
+	r := reply{Waits: waits, Names: w.names(waits), Disk: disk}
+	if req.OperatorsAfter != nil {
+		if own := w.operators(); own.Version > *req.OperatorsAfter {
+			r.Operators = &own
+		}
+	}
+	send(r)
 }
 
 func (w *Waits) collect(s *Survey, from ident.Node, r reply) {
@@ -215,6 +247,9 @@ func (w *Waits) collect(s *Survey, from ident.Node, r reply) {
 	s.Running = append(s.Running, from)
 	if r.Disk != nil {
 		s.Disks = append(s.Disks, *r.Disk)
+	}
+	if r.Operators != nil && (s.Later == nil || r.Operators.Version > s.Later.Version) {
+		s.Later = r.Operators
 	}
 	for n, wait := range r.Waits {
 		if s.Names[n] = r.Names[n]; w.recordOf(n) != nil {

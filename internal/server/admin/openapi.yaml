@@ -198,7 +198,7 @@ paths:
     post:
       operationId: proceedWithout
       summary: Stop waiting for silent nodes
-      description: This can lose confirmed messages. Without `accept_risk` it changes nothing, and says what waits; `nodes` may then be left out. It needs no metadata leader.
+      description: This can lose confirmed messages. Without `accept_risk` it changes nothing, and says what waits; `nodes` may then be left out. It needs no metadata leader, but a user with a password can accept the risk only while most of the metadata's voters answer.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ProceedRequest"}}}

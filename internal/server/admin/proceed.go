@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -93,9 +94,29 @@ func (s *server) proceedWithout(r *http.Request) (any, error) {
 	}
 	proceeds := req.AcceptRisk && len(disks) > 0
 	if proceeds {
+		if err := checkStillAdministrator(web.User(r), cluster, survey); err != nil {
+			return nil, err
+		}
 		survey, err = s.local.ProceedWithout(r.Context(), disks, requester(r))
 	}
 	return proceeding(cluster, survey, req.Nodes, proceeds), err
+}
+
+// checkStillAdministrator does not go by this node's users, since it may have missed a revocation. A majority of the
+// metadata's voters has not. Without one no waiver is of use yet, since no queue goes on before the metadata does.
+func checkStillAdministrator(caller web.Caller, cluster *meta.Cluster, survey registrar.Survey) error {
+	isCaller := func(u meta.User) bool {
+		return u.Name == caller.Name && u.PasswordHash == caller.PasswordHash && auth.RoleOf(u.Tags) == auth.Administrator
+	}
+	switch {
+	case caller.Token != nil || caller.HoldsSecret:
+	case survey.Later != nil && !slices.ContainsFunc(survey.Later.Users, isCaller):
+		return web.Errorf(http.StatusUnauthorized, "another node knows that user %q has been deleted, is no longer an administrator, or has another password", caller.Name)
+	case !survey.HasMajorityOf(cluster.Voters):
+		return meta.Errorf(meta.Refused, "most of the metadata's voters do not answer, so nothing shows that %q is still an administrator, and no queue could go on yet. "+
+			"Start them, or see `drover recover`. To proceed all the same, give --at and --secret-file in place of --url", caller.Name)
+	}
+	return nil
 }
 
 func proceeding(cluster *meta.Cluster, survey registrar.Survey, named []string, proceeded bool) Proceeding {

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/registrar"
 	"github.com/drover-mq/drover/internal/server/admin/admintest"
 )
 
@@ -130,5 +132,27 @@ func TestAChangeToAUserUndoesNoneThatOverlapsIt(t *testing.T) {
 				t.Error("the old password is an administrator's again")
 			}
 		})
+	}
+}
+
+func TestAWaiverGoesByTheLatestOperatorsThatAnyNodeKnows(t *testing.T) {
+	c := admintest.New(t, 3, 1, 0)
+	c.SetDown(true, "n3")
+	same, _ := c.Cluster().User(admintest.Administrator)
+	demoted, changed := same, same
+	demoted.Tags, changed.PasswordHash = []string{"monitoring"}, "another"
+	for name, scene := range map[string]struct {
+		later []meta.User
+		want  int
+	}{
+		"unchanged":            {[]meta.User{same}, http.StatusOK},
+		"deleted":              {nil, http.StatusUnauthorized},
+		"demoted":              {[]meta.User{demoted}, http.StatusUnauthorized},
+		"given a new password": {[]meta.User{changed}, http.StatusUnauthorized},
+	} {
+		c.SetFaults(admintest.Faults{LaterOperators: &registrar.Operators{Users: scene.later}})
+		if w := c.Call(admintest.Administrator, "POST", "/v1/proceed-without", `{"nodes": ["n3"], "accept_risk": true}`); w.Code != scene.want {
+			t.Errorf("%s: %d %s", name, w.Code, w.Body)
+		}
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/drover-mq/drover/internal/server/admin/web"
 )
 
-// withSecret are the routes that a pod's hook and `drover scale` need.
-var withSecret = []string{"GET /v1/status", "POST /v1/safe-to-stop", "POST /v1/drain", "POST /v1/remove", "POST /v1/admit"}
+// withSecret are the routes that a pod's hook and `drover scale` need, and one for which no login may be left.
+var withSecret = []string{"GET /v1/status", "POST /v1/safe-to-stop", "POST /v1/drain", "POST /v1/remove", "POST /v1/admit", "POST /v1/proceed-without"}
 
 // ForSecretHolders returns the handler for requests that come over the peer port. The cluster secret is their login.
 func ForSecretHolders(opts Options) http.Handler {

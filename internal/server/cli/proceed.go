@@ -33,8 +33,9 @@ func proceedWithout() *cobra.Command {
 		Short: "Stop waiting for silent nodes, at the risk of loss",
 		Long: `After a power cut, a copy waits for any silent node that may hold confirmed messages which the others
 lack. Starting that node ends the wait, and loses nothing. This command goes on without it. It works while
-the metadata has no majority, and is audited. Without --accept-risk it only says what waits, the risk,
-and the evidence on whether a running node's disk has gone back in time.`,
+the metadata waits too, and is audited. It takes the cluster secret unless most of the metadata's voters run.
+Without --accept-risk it only says what waits, the risk, and the evidence on whether a running node's disk
+has gone back in time.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	// This ends a wait that would last until the nodes return. It is off because, if a remaining disk is an old one, only they may have some
@@ -43,7 +44,7 @@ and the evidence on whether a running node's disk has gone back in time.`,
 	_ = cmd.Flags().SetAnnotation("accept-risk", typedOnly, nil) // Consent must not lie about in an environment.
 	dryRun := cmd.Flags().Bool("dry-run", false, "say what waits, the risk, and the evidence on the running disks; change nothing")
 	cmd.MarkFlagsMutuallyExclusive("dry-run", "accept-risk")
-	return operate(cmd, func(o *operator, args []string) error {
+	return acceptSecret(operate(cmd, func(o *operator, args []string) error {
 		req.Nodes = args
 		var doc admin.Proceeding
 		if err := o.post(o.ctx, "/v1/proceed-without", req, &doc); err != nil {
@@ -56,7 +57,7 @@ and the evidence on whether a running node's disk has gone back in time.`,
 			return exitf(exitRefused, "Nothing was changed. If this is the history to keep, stop the other's nodes, and repeat this with --accept-risk")
 		}
 		return exitf(exitRefused, "Nothing was changed. Starting %s loses nothing; if that cannot be done, repeat this with --accept-risk", list(args))
-	})
+	}))
 }
 
 func rivalsNamed(req admin.ProceedRequest, doc admin.Proceeding) (rivals int) {

@@ -8,6 +8,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/control/meta"
+	"github.com/drover-mq/drover/internal/control/registrar"
 )
 
 // withClerk returns three nodes that have all saved the administrator "clerk".
@@ -101,5 +102,36 @@ func TestADeletedUserStaysDeletedThroughACrashOfEveryNode(t *testing.T) {
 				t.Errorf("node %d, whose disk stalled for %v, knows %v", alone, stall, known)
 			}
 		}
+	}
+}
+
+func TestASurveyBringsTheOperatorsThatItsNodeHasMissed(t *testing.T) {
+	r := withClerk(t)
+	r.RunFor(5 * time.Second)
+	stale := except(r.nodes, r.metadataLeader())[0]
+	others := except(r.nodes, stale)
+	r.crash(stale)
+	r.RunFor(time.Minute)
+	r.do(others[0], meta.DeleteUser{Name: "clerk"})
+	r.crash(others...)
+	for _, n := range r.nodes {
+		n.anchor = nil
+	}
+	r.start(stale, others[0])
+	survey := func(n *machine) registrar.Survey {
+		return call(r, n, func(done func(registrar.Survey, error)) {
+			n.Registrar.Waits.Survey(func(s registrar.Survey) { done(s, nil) })
+		})
+	}
+	isClerk := func(u meta.User) bool { return u.Name == "clerk" }
+	s := survey(stale)
+	if known, _ := stale.Feed.Cluster().KnownOperators(); !slices.ContainsFunc(known, isClerk) {
+		t.Fatal("the node has not missed the deletion")
+	}
+	if s.Later == nil || len(s.Later.Users) == 0 || slices.ContainsFunc(s.Later.Users, isClerk) || !s.HasMajorityOf(stale.Feed.Cluster().Voters) {
+		t.Errorf("the survey is %+v", s)
+	}
+	if s := survey(others[0]); s.Later != nil {
+		t.Errorf("the older operators count as later: %+v", s.Later)
 	}
 }

@@ -74,6 +74,8 @@ type Cluster struct {
 
 // Faults are the ways in which the asked node can be out of order.
 type Faults struct {
+	// LaterOperators are those that some other node knows.
+	LaterOperators *registrar.Operators
 	// Unjoined is a node that has not heard of any cluster.
 	Unjoined bool
 	// Restarted is a node that knows only what its disk remembers.
@@ -275,11 +277,13 @@ func (l local) Explain(_ context.Context, _ ident.Group, nodes []ident.Node) (ad
 func (l local) ProceedWithout(context.Context, []ident.Node, string) (registrar.Survey, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	survey := registrar.Survey{Waits: map[ident.Node]registrar.Wait{}, Names: map[ident.Node]string{}}
+	survey := registrar.Survey{Waits: map[ident.Node]registrar.Wait{}, Names: map[ident.Node]string{}, Later: l.faults.LaterOperators}
 	for _, n := range l.state.Nodes.All() {
 		if n.Down {
 			survey.Names[n.ID] = n.Name
 			survey.Waits[n.ID], survey.Silent = registrar.Wait{Queues: 1, Silent: true}, append(survey.Silent, n.ID)
+		} else {
+			survey.Running = append(survey.Running, n.ID)
 		}
 	}
 	return survey, nil

@@ -36,7 +36,8 @@ func (c *Cluster) Cluster() *meta.Cluster {
 	if c.faults.Restarted {
 		return &meta.Cluster{ID: 1, Access: new(meta.Access)}
 	}
-	return &meta.Cluster{ID: cmp.Or(c.faults.Cluster, 1), Nodes: slices.Clone(c.state.Nodes.All()), Leader: 1, Access: c.state.Access(), Moves: c.state.Moves, Upgrade: c.state.Upgrade, Rivals: c.faults.Rivals}
+	return &meta.Cluster{ID: cmp.Or(c.faults.Cluster, 1), Nodes: slices.Clone(c.state.Nodes.All()), Voters: []ident.Node{1, 2, 3}, Leader: 1, Access: c.state.Access(),
+		Moves: c.state.Moves, Upgrade: c.state.Upgrade, Rivals: c.faults.Rivals}
 }
 
 func (c *Cluster) DoIf(cmd meta.Command, _ func() error, done func(meta.Result, error)) {

@@ -52,6 +52,8 @@ type userKey struct{}
 type Caller struct {
 	meta.User
 	Token *auth.Token
+	// HoldsSecret says that the cluster secret was its login. It has no record either.
+	HoldsSecret bool
 }
 
 // User returns who made a request that has passed a Gate.

@@ -3,8 +3,6 @@ package interop
 import (
 	"io"
 	"net"
-	"net/http"
-	"strings"
 	"sync"
 	"testing"
 
@@ -100,19 +98,5 @@ func TestNoUnflaggedDeliveryIsReadAfterItsRepeat(t *testing.T) {
 	slow.down.Unlock()
 	if first, isOpen := <-deliveries; isOpen && repeat.Redelivered && !first.Redelivered {
 		t.Error("it came unflagged after its repeat")
-	}
-}
-
-func TestDropsNamesAnExclusiveQueueThatDiedWithItsNode(t *testing.T) {
-	known.Bug(t, "reports-that-mislead", "no row names the queue")
-	h := startCluster(t, 3)
-	here, dying := h.node(0), h.node(2)
-	c := dial(t, dying.AMQPURL())
-	must(t, errorOf(c.QueueDeclare("mine", false, false, true, false, nil)))
-	c.send("", "mine", "1")
-	dying.Kill()
-	eventually(t, "the queue is given up", func() bool { return apiOf(here).try(t, "GET /api/queues/%2F/mine", "", nil) == http.StatusNotFound })
-	if !strings.Contains(h.command(t, "drops"), "mine") {
-		t.Error("no row names the queue")
 	}
 }

@@ -15,4 +15,4 @@ The exchange stayed in the 8 that had both the declare and the pause, and in non
 What is left is the exchange that the same declare would have made a moment later. It has no binding and no message. In all 8 scenes it went with its next subscriber.
 A publish to it is unroutable, as it is to any new exchange, where a missing one would give 404. It costs its record until then, and [the manual](../docs/compatibility.md#temporary-queues) says so.
 
-The other error is worse. To delete it fails a returning subscriber's bind with 404. So this was not changed, and we did not prove that the one sighting had this cause.
+The other error is worse. To delete it fails a returning subscriber's bind with 404. So this was not changed at first, and we did not prove that the one sighting had this cause. It now [goes after a grace](bugs/auto-delete-exchange-outlives-its-queue.md).

@@ -77,13 +77,13 @@ groups:
 
       - alert: DroverMovesStalled
         expr: >-
-          max by (job) (drover_cluster_moves_pending + drover_cluster_moves_running) > 0
+          max by (job) (drover_cluster_moves_pending + drover_cluster_moves_running + (drover_cluster_queues_unchecked or 0 * drover_cluster_moves_running)) > 0
           and sum by (job) (increase(drover_member_changes_total[10m])) == 0
           and sum by (job) (increase(drover_snapshot_received_bytes_total[10m])) == 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} queues should move, and nothing has moved for ten minutes"
+          summary: "{{ $value }} queues should move or be checked, and nothing has moved for ten minutes"
           description: "`drover status` says why. If moves are paused, repairs wait too."
 
       - alert: DroverDiskLow

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/drover-mq/drover/internal/base/version"
+	"github.com/drover-mq/drover/test/known"
 )
 
 func newAgingQueue(t *testing.T, active version.Number, s Settings, rules WorkRules) *workQueue {
@@ -101,4 +102,15 @@ func TestTheAgeOfADeepBacklogIsRightAcrossAnUpgrade(t *testing.T) {
 		q.do(Command{Verb: Get, Consumer: 9})
 	}
 	q.expectOldest(0)
+}
+
+func TestTheOldestMessageKeepsItsAgeWhenALaterPageIsGivenUp(t *testing.T) {
+	known.Bug(t, "reports-that-mislead", "the oldest message is said to be from")
+	a := arrivals{}
+	a.add(0, 1000)
+	a.add(1, 9000)
+	a.fit(1, 0) // The later one has gone with its page, which alone said when it came.
+	if got := a.oldestUnixMillis(); got != 1000 {
+		t.Errorf("the oldest message is said to be from %d ms", got)
+	}
 }

@@ -4,6 +4,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [reports-that-mislead](reports-that-mislead.md) | The age of the oldest message is too low after a salvage |
 | [stalled-devices-hold-up-a-sound-one](stalled-devices-hold-up-a-sound-one.md) | Devices that stall in their retained messages hold up all messages of a sound one |
 | [removed-node-of-an-old-release-keeps-its-messages](removed-node-of-an-old-release-keeps-its-messages.md) | A removed node that returns with an older release never erases its messages |
 | [killed-mover-drops-a-last-attempt](killed-mover-drops-a-last-attempt.md) | With `--allow-last-attempts`, a mover that is killed makes the source drop the messages on their last attempt |
@@ -12,14 +13,12 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [publish-follows-its-will](publish-follows-its-will.md) | A device's publish can follow its will, if its node is cut off |
 | [mqtt-repeats-after-a-failure](mqtt-repeats-after-a-failure.md) | After a failure, an MQTT publish with QoS 2 comes twice, and a will can follow a DISCONNECT or come again |
 | [access-outlasts-its-removal](access-outlasts-its-removal.md) | Access outlasts its removal |
-| [auto-delete-exchange-outlives-its-queue](auto-delete-exchange-outlives-its-queue.md) | An auto-delete exchange can outlive its last queue |
 | [limits-are-passed](limits-are-passed.md) | `reject-publish` and `max-stored-bytes` can be passed |
 | [snapshots-of-most-disks-lose-messages](snapshots-of-most-disks-lose-messages.md) | If most machines go back to one snapshot, what was confirmed since is lost |
 | [quarantine-fills-its-vhost](quarantine-fills-its-vhost.md) | Poison messages can fill the quarantine, and so block their vhost |
 | [needless-refusals](needless-refusals.md) | Slow metadata can refuse what should pass |
 | [good-jobs-reach-the-quarantine](good-jobs-reach-the-quarantine.md) | Good jobs can reach the quarantine |
 | [keys-lose-their-order-or-their-one-holder](keys-lose-their-order-or-their-one-holder.md) | A key can have two holders or lose its order, and a short cut repeats acked messages |
-| [reports-that-mislead](reports-that-mislead.md) | Some reports leave things out |
 | [first-delivery-is-read-after-its-repeat](first-delivery-is-read-after-its-repeat.md) | An unflagged delivery can be read after its flagged repeat |
 | [consumer-overtakes-behind-a-proxy](consumer-overtakes-behind-a-proxy.md) | A consumer whose close a proxy holds back gets later messages before its own |
 | [request-behind-a-proxy-takes-later-messages](request-behind-a-proxy-takes-later-messages.md) | A purge, delete, unbind or cancel that a proxy holds back takes effect after its client has given up |
@@ -63,6 +62,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [auto-delete-exchange-outlives-its-queue](auto-delete-exchange-outlives-its-queue.md) | An auto-delete exchange can outlive its last queue |
 | [deleted-administrator-can-waive](deleted-administrator-can-waive.md) | A deleted administrator can run `proceed-without` at a node that missed the deletion |
 | [close-refuses-a-result-and-counts-its-ack](close-refuses-a-result-and-counts-its-ack.md) | An orderly close in a full vhost refused a worker's result, and counted its ack |
 | [voter-deposes-a-slow-winner](voter-deposes-a-slow-winner.md) | A voter deposed the slow candidate that it had just elected |

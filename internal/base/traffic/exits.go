@@ -55,7 +55,7 @@ var reasons = [Reasons]struct{ name, text string }{
 	QueueFull:         {"queue_full", "the queue was at its length limit, and refused it"},
 	Duplicate:         {"duplicate", "de-duplication had seen its ID"},
 	Damaged:           {"damaged", "no copy could read it, and an operator gave it up"},
-	Uncounted:         {"uncounted", "a leader lost sight of its last changes, so this queue's counts may be too low"},
+	Uncounted:         {"uncounted", "it went with its node, or a leader lost sight of its last changes, so this queue's counts may be too low"},
 	QoS0Repeat:        {"qos0_repeat", "it had MQTT's QoS 0, and may have been delivered before"},
 	TooLarge:          {"too_large", "it was over --max-message-size"},
 }

@@ -140,6 +140,7 @@ func (c DeclareExchange) apply(s *State) (r Result, _ *Error) {
 	}
 	s.VHosts.Routes++
 	x.AskedForAt, x.Redeclared = s.VHosts.Routes, x.AutoDelete && x.bindings.Len() > 0
+	x.SparedAt = 0
 	s.VHosts.setDoomed(x, false)
 	s.setEnding(x, false)
 	r.Exchange = new(x.Exchange)
@@ -151,6 +152,8 @@ func (c DeleteExchange) apply(s *State) (Result, *Error) {
 	switch {
 	case x == nil:
 		return Result{}, nil
+	case c.AfterGrace:
+		return Result{Changed: s.endGrace(x, c.AsOf)}, nil
 	case slices.ContainsFunc(standardExchanges, func(e Exchange) bool { return e.Name == c.Name }):
 		return Result{}, Errorf(Refused, "deletion of system exchange '%s' in vhost '%s' not allowed", c.Name, c.VHost)
 	case c.IfUnused && x.bindings.Len() > 0:
@@ -365,6 +368,8 @@ func (t *VHostTable) Deserted() (due []DeleteExchange) {
 		for _, x := range v.exchanges {
 			if x.DesertedAt != 0 && !overtaken(x.DesertedAt, x.AskedForAt) {
 				due = append(due, x.desertion())
+			} else if x.isInGrace() {
+				due = append(due, x.endOfGrace())
 			}
 		}
 	}
@@ -398,7 +403,9 @@ func (s *State) unbindAll(v *vhost, to destination, late bool) {
 		for _, source := range sortedKeys(bySource) {
 			x := v.exchanges[source]
 			s.VHosts.unlinkAll(v, x, bySource[source])
-			if spared := late && x.Redeclared; !spared && s.dropIfDeserted(v, x) {
+			if late && x.Redeclared {
+				s.spare(x)
+			} else if s.dropIfDeserted(v, x) {
 				gone = append(gone, destination{x.Name, true})
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 )
 
 // An Unbind or a DeleteExchange can arrive long after its client has given up, connected elsewhere,
@@ -16,6 +17,38 @@ import (
 // A queue's record can likewise go late: some time after the queue has ended, or has lost its node. Its clients
 // may have declared their auto-delete exchanges again by then, and be about to bind. Had the record gone at once, those
 // would be new exchanges, which stay until they have had a binding. So a late end spares an exchange that is Redeclared.
+
+// SparedFor is how long such an exchange waits for a declare or a bind. It then goes, as if the queue had ended only now.
+// It outlasts the five minutes for which a queue waits for a silent node.
+const SparedFor = 8 * time.Minute
+
+// spare begins that wait, if the exchange has just lost its last binding.
+func (s *State) spare(x *exchange) {
+	if s.Upgrade.Active >= version.Seventh && x.bindings.Len() == 0 {
+		x.SparedAt = s.VHosts.Routes
+		s.changes.Deserted = append(s.changes.Deserted, x.endOfGrace())
+	}
+}
+
+func (x *exchange) isInGrace() bool { return x.SparedAt != 0 && !overtaken(x.SparedAt, x.AskedForAt) }
+
+func (x *exchange) endOfGrace() DeleteExchange {
+	return DeleteExchange{VHost: x.VHost, Name: x.Name, AsOf: x.SparedAt, AfterGrace: true}
+}
+
+// endGrace reports whether the exchange has gone. A delayed one first passes on its messages.
+func (s *State) endGrace(x *exchange, sparedAt uint64) bool {
+	if !x.isInGrace() || x.SparedAt != sparedAt {
+		return false
+	}
+	x.SparedAt = 0
+	v := s.VHosts.vhosts[x.VHost]
+	isDropped := s.dropIfDeserted(v, x)
+	if isDropped {
+		s.unbindAll(v, destination{x.Name, true}, false)
+	}
+	return isDropped
+}
 
 // endsLate reports whether a queue is temporary, and its node has failed or is sending its clients away.
 func (t *NodeTable) endsLate(q *Queue) bool {

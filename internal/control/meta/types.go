@@ -284,6 +284,8 @@ type Exchange struct {
 	Redeclared bool `cbor:",omitempty"`
 	// DesertedAt is the AsOf of the last deletion by auto-delete that was left to a later command. Commands must not set it.
 	DesertedAt uint64 `cbor:",omitempty"`
+	// SparedAt is the AsOf of the deletion that ends its last grace: see removal.go. Commands must not set it.
+	SparedAt uint64 `cbor:",omitempty"`
 }
 
 // Binding leads from an exchange to a queue or to another exchange.

@@ -103,8 +103,8 @@ func TestLooking(t *testing.T) {
 
 func TestStatusSaysWhyItHasNotConverged(t *testing.T) {
 	for moves, want := range map[string]string{
-		`{}`:             "Not converged. No copy is moving, but the cluster waits for:\n",
-		`{"pending": 7}`: "Not converged. Queues that are moving: 0, with 0 B left. Queues yet to be moved or checked: 7.\n",
+		`{}`:                             "Not converged. No copy is moving, but the cluster waits for:\n",
+		`{"pending": 7, "unchecked": 5}`: "Not converged. Queues that are moving: 0, with 0 B left. Queues yet to be moved: 2. Queues only to be checked: 5.\n",
 	} {
 		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			fmt.Fprintf(w, `{"moves": %s, "waiting": ["queues that their leaders have not reported settled: 7"]}`, moves)

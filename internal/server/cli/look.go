@@ -96,8 +96,8 @@ func (o *operator) printStatus(s admin.Status) {
 	case s.Moves.Running+s.Moves.Pending == s.Moves.Unchecked:
 		o.printf("Not converged. No copy is moving, but the cluster waits for:\n")
 	default: // After a restart, queues are pending until their leaders have reported, although none has to move.
-		o.printf("Not converged. Queues that are moving: %s, with %s left. Queues yet to be moved or checked: %s.\n",
-			number(s.Moves.Running), size(s.Moves.BytesLeft), number(s.Moves.Pending))
+		o.printf("Not converged. Queues that are moving: %s, with %s left. Queues yet to be moved: %s. Queues only to be checked: %s.\n",
+			number(s.Moves.Running), size(s.Moves.BytesLeft), number(s.Moves.Pending-s.Moves.Unchecked), number(s.Moves.Unchecked))
 	}
 	for _, line := range slices.Concat(reworded(s.Waiting), holdUps(&s)) {
 		o.printf("  %s\n", line)

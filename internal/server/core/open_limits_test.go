@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/disk/memdisk"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 	"github.com/drover-mq/drover/test/known"
@@ -39,23 +38,5 @@ func TestRejectPublishHoldsBesideASilentSubscriber(t *testing.T) {
 	b, _ := newRig(t, 1, 3).silentSubscriber(broker.QueueDeclare{AutoDelete: true})
 	if b.broadcast(false); b.saved {
 		t.Error("a message beyond the limit was confirmed")
-	}
-}
-
-func TestAnAutoDeleteExchangeGoesWithItsLastQueueEvenAfterAPause(t *testing.T) {
-	known.Bug(t, "auto-delete-exchange-outlives-its-queue", "the exchange has stayed")
-	r := newRig(t, 1, 3)
-	r.RunFor(time.Minute)
-	leader := r.metadataLeader()
-	d := r.declarer(except(r.nodes, leader)[0])
-	d.Sink = &listener{}
-	d.subscribeToX(broker.QueueDeclare{Name: "q", AutoDelete: true}, true)
-	leader.loop.Pause()
-	d.node.loop.Post(func() { d.channel.Cancel("c", func(*amqp.Error) {}) })
-	r.RunFor(4 * time.Second)
-	leader.loop.Resume()
-	r.RunFor(10 * time.Minute)
-	if r.hasExchange(d.node, "x") {
-		t.Error("the exchange has stayed")
 	}
 }

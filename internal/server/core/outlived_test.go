@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/broker"
 )
 
@@ -66,4 +67,60 @@ func TestAnAutoDeleteExchangeOutlivesItsQueueOnlyAfterAFaultAndAnotherDeclare(t 
 		}
 	}
 	t.Logf("%d exchanges stayed", stayed)
+}
+
+func TestAnAutoDeleteExchangeGoesWithItsLastQueueEvenAfterAPause(t *testing.T) {
+	r := newRig(t, 1, 3)
+	r.RunFor(time.Minute)
+	leader := r.metadataLeader()
+	d := r.declarer(except(r.nodes, leader)[0])
+	d.Sink = &listener{}
+	d.subscribeToX(broker.QueueDeclare{Name: "q", AutoDelete: true}, true)
+	leader.loop.Pause()
+	d.node.loop.Post(func() { d.channel.Cancel("c", func(*amqp.Error) {}) })
+	r.RunFor(4 * time.Second)
+	leader.loop.Resume()
+	r.RunFor(10 * time.Minute)
+	if r.hasExchange(d.node, "x") {
+		t.Error("the exchange has stayed")
+	}
+}
+
+func TestASparedExchangeWaitsForADeclareOrABind(t *testing.T) {
+	for name, scene := range map[string]struct {
+		meanwhile func(*rig, *declarer)
+		stays     bool
+	}{
+		"a restart of every node": {func(r *rig, _ *declarer) {
+			r.stop(r.nodes...)
+			r.start(r.nodes...)
+		}, false},
+		"a declare": {func(_ *rig, d *declarer) {
+			d.must(func(done func(*amqp.Error)) {
+				d.channel.DeclareExchange(broker.ExchangeDeclare{Name: "x", Type: "fanout", AutoDelete: true}, done)
+			})
+		}, true},
+		"a bind": {func(_ *rig, d *declarer) {
+			d.create(broker.QueueDeclare{Name: "next", Durable: true})
+			d.must(func(done func(*amqp.Error)) { d.channel.Bind(broker.Binding{Source: "x", Destination: "next"}, done) })
+		}, true},
+	} {
+		r := newRig(t, 1, 3)
+		r.RunFor(time.Minute)
+		leader := r.metadataLeader()
+		d := r.declarer(except(r.nodes, leader)[0])
+		d.Sink = &listener{}
+		d.subscribeToX(broker.QueueDeclare{Name: "q", AutoDelete: true}, true)
+		leader.loop.Pause()
+		d.node.loop.Post(func() { d.channel.Cancel("c", func(*amqp.Error) {}) })
+		r.RunFor(4 * time.Second)
+		leader.loop.Resume()
+		if r.RunFor(meta.SparedFor - time.Minute); !r.hasExchange(d.node, "x") {
+			t.Fatal("the exchange has had no grace")
+		}
+		scene.meanwhile(r, d)
+		if r.RunFor(meta.SparedFor + time.Minute); r.hasExchange(d.node, "x") != scene.stays {
+			t.Errorf("after %s, the exchange has stayed: %v", name, !scene.stays)
+		}
+	}
 }

@@ -29,6 +29,11 @@ func (c *counter) left(g queuehost.Replica, why traffic.Reason, fate traffic.Fat
 	c.book.Exits.Note(outlet, fate, uint64(messages))
 }
 
+// forfeited marks a queue that has gone with its node. Only that knew how many messages it had.
+func (c *counter) forfeited(q meta.Name) {
+	c.book.Exits.Note(traffic.Outlet{VHost: q.VHost, Name: q.Name, Reason: traffic.Uncounted}, traffic.Dropped, 0)
+}
+
 // noteDepartures tells the book of a node that has been removed or replaced.
 func (c *counter) noteDepartures(cluster *meta.Cluster) {
 	if cluster == nil {

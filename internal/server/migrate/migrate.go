@@ -247,7 +247,7 @@ func Survey(ctx context.Context, c Config) (*Job, error) {
 	for i := range c.Parallel {
 		j.workers = append(j.workers, &worker{job: j, from: link{broker: &j.From, next: i}, to: link{broker: &j.To, next: i}})
 	}
-	for _, step := range []func(context.Context) error{j.findTarget, j.readDefinitions, j.checkAddresses, j.listQueues, j.listDelayedExchanges, j.checkRoomInVHosts, j.noteClients, j.noteLeftovers, j.countFirst, j.readStatistics, j.leaveSubscribersQueues, j.surveyRetained, j.rehearse} {
+	for _, step := range []func(context.Context) error{j.findTarget, j.readDefinitions, j.checkAddresses, j.noteIdleSkip, j.listQueues, j.listDelayedExchanges, j.checkRoomInVHosts, j.noteClients, j.noteLeftovers, j.countFirst, j.readStatistics, j.leaveSubscribersQueues, j.surveyRetained, j.rehearse} {
 		if err := cmp.Or(step(ctx), ctx.Err()); err != nil {
 			j.Close()
 			return nil, err

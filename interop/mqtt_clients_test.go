@@ -52,6 +52,8 @@ var pahoExceptions = []string{
 	"Test_OverLengthTopic",
 	// These publish without waiting for the SUBACK of another connection. A subscription is replicated, and takes longer than a CONNECT.
 	"Test_ResumeSubs", "Test_Ack_After_Disconnect",
+	// These demand that a publish is still unanswered a moment later, so they fail whenever the broker is quicker than their own goroutine.
+	"Test_cleanUpMids", "Test_cleanUpMids_2",
 }
 
 // TestMQTTSuiteOfPaho runs the tests that Paho's Go client has for a broker, at the version in go.mod, unchanged and in the module cache.

@@ -52,6 +52,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [separate machines](separate-machines.md) | the headline, a lost zone and a power cut on real machines, after the release |
 | [twelve machines](twelve-machines.md) | the p99 at the target's load for a node on real machines, with a drain, a lost zone and a power cut |
 | [real machines, for v0.7.0](real-machines-for-v0.7.0.md) | the whole target, its blackout, the headline beside a raw copy, and a zone that is replaced |
+| [real machines, for v0.8.0](real-machines-for-v0.8.0.md) | where the time of a rack goes at full size, before and after the work on waits and tails |
 | [the customer's scripts](the-customers-scripts.md) | all 522 against the candidate for v0.7.0, with a verdict on each that did not pass |
 | [a mover that hung](migrate-hangs-after-an-interrupt.md) | `migrate --follow` once did not end after an interrupt; the search for its cause |
 | [one pace for moves](one-pace-for-moves.md) | shelves and single queues share one rate, which follows the tail of the confirms; the tail of a drain; each missed row's roofline |

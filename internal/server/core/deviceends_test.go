@@ -81,6 +81,22 @@ func TestADisconnectCarriesOutAllBeforeIt(t *testing.T) {
 	})
 }
 
+func TestACleanClientThatLeavesInMidQoS2CanReturnAndUseThatIDAgain(t *testing.T) {
+	test := func(f fleet, leave func(gadget)) {
+		reader := f.connect(0, "reader").subscribe("t", 1)
+		for _, body := range []string{"first", "second"} {
+			writer := f.connect(1, "writer", clean)
+			writer.answer(writer.Publish("t", 2, false, body))
+			leave(writer)
+		}
+		reader.expect("first", "second")
+	}
+	eachGoodbye(t, test)
+	t.Run("it fails", func(t *testing.T) {
+		eachFleet(t, func(f fleet) { test(f, func(g gadget) { g.Drop() }) })
+	})
+}
+
 func TestASuccessorWaitsForAllThatItsPredecessorHasSent(t *testing.T) {
 	eachGoodbye(t, func(f fleet, goodbye func(gadget)) {
 		centre := f.connect(0, "centre").subscribe("meter/#", 0)

@@ -50,3 +50,11 @@ The same load without any drain had a p99 between 0.4 and 4.1 s within a minute,
 
 The window is open until the lag passes 50 ms, or 25 ms before the first move, so a cluster that keeps up never meets it. After one hiccup it is halved, and is as wide as before within about 0.3 s.
 Where confirms are slow for distance or disks, moves still start faster. Only their least rate no longer grows with that.
+
+## A window for each node
+
+**That last section was wrong.** On 56 real machines at 500,000 messages a second, the rack then took 17.9 s, where it had taken 10.1. A round trip took 31 ms under that load, so every node passed 25 ms before the drain and began with the least window.
+One host withheld a quarter of its node's CPU, and the last 9 s went to moves which that node led, one shelf at a time. The clients' median never changed, and the machines were 55% busy.
+
+Three things were wrong: the lag was judged against a constant, slow links counted as a lack of CPU, and one node's lag held back every move.
+[The present design](../docs/internals/scheduler.md#a-window-for-moves) lets each node judge itself against its own usual lag, and tell the nodes that lead its moves. [Some tests changed](test-changes/windows-for-v0.8.0.md) with it.

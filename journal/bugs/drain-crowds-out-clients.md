@@ -12,14 +12,14 @@ The door held clients back because loops lagged, and moves took the CPU that thi
 
 ## Fix
 
-The moves in flight have a window, which follows the lag of the worst node that serves clients. Silence counts as harm, and slow confirms raise no least rate. [The design](../a-window-for-moves.md) has the options and the figures.
+The moves in flight have a window for each node that serves clients and has little to spare. At first there was one, which followed the worst node. Silence counts as harm, and slow confirms raise no least rate. [The design](../a-window-for-moves.md) has the options and the figures.
 
 The p99 is now 0.8 to 3.3 s, which is listed with [the other stalls under overload](single-queues-stall-under-overload.md).
 
 ## Test
 
-`core`: `TestMovesYieldToANodeThatLagsAndTheDrainStillEnds`. `sched`: `TestTheWindowFollowsTheLag`, `TestANodeWithoutClientsTakesSilenceForHarm` and `TestSlowConfirmsDoNotRaiseTheLeastRate`. `node`: `TestAStrainedNodeDoesNotCollectToGiveMemoryBack`.
+`core`: `TestMovesYieldToANodeThatLagsAndTheDrainStillEnds`. `sched`: `TestTheWindowFollowsTheLagThatMovesAdd`, `TestANodeWithoutClientsTakesSilenceForHarm` and `TestSlowConfirmsDoNotRaiseTheLeastRate`. `node`: `TestAStrainedNodeDoesNotCollectToGiveMemoryBack`.
 
 ## Cost
 
-A drain or a repair takes longer while any node that serves clients lags by over 100 ms, also if moves are not the cause. A node that lags keeps the garbage of a drain for longer, up to an eighth of its memory limit.
+The moves that a node takes part in are slow while it serves clients and lags by 100 ms more than before them, also if they are not the cause. A node that lags keeps the garbage of a drain for longer, up to an eighth of its memory limit.

@@ -15,7 +15,7 @@ type confirms struct {
 	total, tallied, learnt Delays
 	means                  []time.Duration // of the last rest periods that moves did not disturb
 	usual                  time.Duration   // zero until it is known
-	// atRest is what usual was when nothing last moved.
+	// atRest is what usual was, or would have been, when nothing last moved.
 	atRest time.Duration
 	tail   tail
 }

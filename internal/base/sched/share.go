@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -62,8 +63,6 @@ type Tally struct {
 	// the Confirms, of the part by which that tail exceeds the usual time. Both need version.Sixth.
 	Late   uint64  `cbor:"6,keyasint,omitempty"`
 	Spread float64 `cbor:"7,keyasint,omitempty"`
-	// Lag is that of the worst node among those Serving. It needs version.Seventh.
-	Lag time.Duration `cbor:"8,keyasint,omitempty"`
 	// Unanswered marks a node's own tally, which stands in for a sum that has not come.
 	Unanswered bool `cbor:"-"`
 }
@@ -82,7 +81,7 @@ func (t Tally) Plus(o Tally) Tally {
 	for k, c := range t.Claims {
 		t.Claims[k] = Claim{c.Nodes + o.Claims[k].Nodes, c.Rate + o.Claims[k].Rate, c.Backlog + o.Claims[k].Backlog, c.Floor + o.Claims[k].Floor}
 	}
-	return Tally{t.Claims, t.Members + o.Members, t.Serving + o.Serving, t.Confirms + o.Confirms, t.Excess + o.Excess, t.Late + o.Late, t.Spread + o.Spread, max(t.Lag, o.Lag), false}
+	return Tally{t.Claims, t.Members + o.Members, t.Serving + o.Serving, t.Confirms + o.Confirms, t.Excess + o.Excess, t.Late + o.Late, t.Spread + o.Spread, false}
 }
 
 // slowdown is the part of its usual time by which a confirm is slower.
@@ -109,7 +108,6 @@ type share struct {
 	pool      Pool
 	confirms  confirms
 	flows     [kinds]flow
-	window    window
 
 	reviewing  bool
 	reviewedAt time.Duration
@@ -139,7 +137,7 @@ type flow struct {
 }
 
 func (sh *share) init(s *Scheduler) {
-	sh.scheduler, sh.pool, sh.confirms.tail, sh.window = s, alone{}, newTail(), newWindow()
+	sh.scheduler, sh.pool, sh.confirms.tail = s, alone{}, newTail()
 	for k := range sh.flows {
 		sh.flows[k].share = sh
 	}
@@ -149,7 +147,10 @@ func (sh *share) init(s *Scheduler) {
 func (s *Scheduler) Join(pool Pool) { s.share.pool = pool }
 
 // AddMoves is Add for the one source that starts moves.
-func (s *Scheduler) AddMoves(source Source) *Lane { return s.addFlow(moves, source) }
+func (s *Scheduler) AddMoves(source Mover) *Lane {
+	s.mover = source
+	return s.addFlow(moves, source)
+}
 
 // AddFetches is Add for the one source that fetches bytes from other nodes.
 func (s *Scheduler) AddFetches(source Source) *Lane { return s.addFlow(fetches, source) }
@@ -176,14 +177,11 @@ func (sh *share) period() time.Duration {
 	if sh.scheduler.isServing() { // The last clients may have been those that filled a backlog, and waited long.
 		period = max(period, confirmsPerPeriod*sh.confirms.usual)
 	}
-	return min(max(period, sh.window.lag), sharePeriodMax)
+	return min(max(period, sh.scheduler.gauge.strain.Lag), sharePeriodMax)
 }
 
 // learn ends a rest period. If slowing down has not helped, something else has changed what is usual.
 func (sh *share) learn() {
-	if !sh.reviewing {
-		sh.window.review(sh.scheduler.loop.Now(), false)
-	}
 	if sh.mustBeHeard() {
 		sh.reviewSoon()
 	}
@@ -198,8 +196,9 @@ func (sh *share) learn() {
 	switch {
 	case active == 0:
 		sh.confirms.learn()
-		sh.confirms.atRest = sh.confirms.usual
-	case slowed == active && sh.window.lag < lagMax:
+		// A node without clients, as a leaver may be, goes by its queues' commits. A confirm takes one more round trip.
+		sh.confirms.atRest = cmp.Or(sh.confirms.usual, 2*sh.scheduler.level.usual)
+	case slowed == active && !sh.scheduler.anyLags():
 		sh.confirms.relearn()
 	default:
 		sh.confirms.skip()
@@ -212,8 +211,8 @@ func (sh *share) learn() {
 	}
 }
 
-// mustBeHeard reports whether this node's clients suffer from its lag. Others' moves may be the cause, although it leads none.
-func (sh *share) mustBeHeard() bool { return sh.window.isTheTrouble() && sh.scheduler.isServing() }
+// mustBeHeard reports whether this node's clients suffer from the lag that moves add, of which it may lead none.
+func (sh *share) mustBeHeard() bool { return sh.scheduler.gauge.isOver() && sh.scheduler.isServing() }
 
 func (sh *share) reviewSoon() {
 	if !sh.reviewing {
@@ -233,12 +232,7 @@ func (sh *share) review() {
 		backlogs[k], _ = sh.flows[k].backlog()
 		own.Claims[k] = sh.flows[k].claim(backlogs[k], l.Now()-sh.reviewedAt)
 	}
-	if sh.window.review(l.Now(), backlogs[moves] > 0); sh.window.isNarrow() && backlogs[moves] > 0 {
-		sh.flows[moves].lane.Wake()
-	}
-	if own.Serving > 0 {
-		own.Lag = sh.window.own
-	}
+	sh.scheduler.reviewWindows()
 	if sh.reviewedAt, sh.reviewing = l.Now(), backlogs != [kinds]Cost{} || sh.mustBeHeard(); sh.reviewing {
 		l.After(period, sh.review)
 	}
@@ -249,7 +243,6 @@ func (sh *share) review() {
 		}
 		if !sum.Unanswered {
 			sh.answeredAt = askedAt
-			sh.window.hear(l.Now(), sum.Lag)
 		}
 		sh.scheduler.idleness.hear(sum, l.Now(), period)
 		for k := range sh.flows {
@@ -294,7 +287,7 @@ func (f *flow) terms() terms {
 	}
 	t, part := pace.terms(), min(max(startNodes/Cost(f.share.pool.Nodes()), startPartMin), 1)
 	t.least = t.start * part * probePart
-	if f.startsMoves() && !f.share.window.isNarrow() { // Confirms that are slow for distance or disks leave room for moves, and those that lag do not.
+	if f.startsMoves() && !f.share.scheduler.gauge.isStrained { // Confirms that are slow for distance or disks leave room for moves, and those that lag do not.
 		part = max(part, min(Cost(f.share.confirms.atRest-quickConfirm)/Cost(slowConfirm), startPartMax))
 	}
 	t.start = min(t.start*part, t.most)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/loop/virtual"
 )
@@ -84,6 +85,8 @@ func newFleet(p Pace, nodes int, bearable float64) *fleet {
 }
 
 type unbounded struct{ *work }
+
+func (unbounded) InFlight(ident.Node, time.Duration) Cost { return 0 }
 
 func (u unbounded) Backlog() (b Backlog) {
 	b[u.class] = Steps(u.left)

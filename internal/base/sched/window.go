@@ -1,97 +1,124 @@
 package sched
 
 import (
-	"math"
+	"slices"
 	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
 )
 
-// A rate assumes that the cluster keeps up with it. When loops or links lag, clients wait at their nodes' doors, and moves that went on
-// starting would take all that this frees. So the moves in flight have a window, which follows the same lag. A move leaves the window only
-// when it ends, so a slow cluster starts few. See journal/a-window-for-moves.md.
+// A rate assumes that the cluster keeps up with it. When a node lags, its clients wait at the door, and moves that went on starting
+// would take all that this frees. So a leader has a window for each node that tells of its Strain, which bounds the moves in flight that
+// this node takes part in. Other moves pass them. A move leaves the window only when it ends. See journal/a-window-for-moves.md.
+
+// Self stands for this node, which takes part in every move that it leads.
+const Self ident.Node = 0
 
 const (
-	// lagMax is the lag beyond which the window shrinks. A confirm passes through six turns.
-	lagMax = 50 * time.Millisecond
-	// A machine that lags by crowdedLag before any move has started has little to spare, so its window begins at its least.
-	crowdedLag = lagMax / 2
-	// The busiest node decides what clients feel, and the median of a node's links hides it. It may lag worstFactor times as much.
-	worstFactor = 2
-	// lagMemory is about how far back the lag is averaged.
-	lagMemory = 250 * time.Millisecond
-	// strainMemory is how long after the last cut the window opens altogether.
-	strainMemory = 5 * time.Second
+	// A change of a window shows in the lag after holdMin, or after holdLags times that lag.
+	holdMin  = 150 * time.Millisecond
+	holdLags = 2
 	// A move counts as in flight for flightMin after each step, or for flightLags times the lag. After that it waits for something other than the load.
 	flightMin  = 500 * time.Millisecond
 	flightLags = 8
-	openWindow = Cost(math.MaxFloat32)
 )
 
 // windowMin is always let in, so every drain and repair ends.
 var windowMin = Steps(2)
 
-// window bounds the cost of the moves that a node leads at once.
+// Mover is the source that starts moves.
+type Mover interface {
+	Source
+	// InFlight is the cost of the running moves that a node takes part in, and that have taken a step since some time.
+	InFlight(n ident.Node, since time.Duration) Cost
+}
+
+// window bounds the cost of the moves in flight that this node leads, and that another takes part in.
 type window struct {
-	sample func() time.Duration
-	// own is this node's lag, averaged. worst is the pool's latest, which counts until worstUntil.
-	own, worst, worstUntil time.Duration
-	// lag is the one of those that counts.
-	lag   time.Duration
-	limit Cost
-	// peak is the most that has been in flight since the last change.
-	peak Cost
-	// The last change will show in the lag by holdUntil. The window stays open from narrowUntil on.
-	sampledAt, holdUntil, narrowUntil time.Duration
-	wasCut                            bool
+	node   ident.Node
+	strain Strain
+	limit  Cost
+	// Since the last change a move has or has not been held back. That change was or was not a cut, and will show by holdUntil.
+	wasFull, wasCut    bool
+	heardAt, holdUntil time.Duration
+	// lagsUntil is strainMemory after the last cut.
+	lagsUntil time.Duration
 }
 
-func newWindow() window {
-	return window{sample: func() time.Duration { return 0 }, limit: openWindow}
+// firstLimit is the smaller, the shorter a node is of CPU. Each move then takes that much more of its time.
+func (s Strain) firstLimit() Cost {
+	return max(windowMin*Cost(addedLagMax)/Cost(max(s.UsualOfLoop, 1)), windowMin)
 }
 
-func (w *window) isNarrow() bool { return w.limit < openWindow }
-
-// review takes a sample of the lag. hasMoves says that some wait for their turn.
-func (w *window) review(now time.Duration, hasMoves bool) {
-	weight := min((now-w.sampledAt).Seconds()/lagMemory.Seconds(), 0.5)
-	w.own, w.sampledAt = w.own+time.Duration(weight*float64(w.sample()-w.own)), now
-	if w.lag = w.own; now < w.worstUntil {
-		w.lag = max(w.own, w.worst/worstFactor)
-	}
+// review takes a node's latest word.
+func (w *window) review(now time.Duration, inFlight Cost) {
+	headroom := w.strain.headroom()
 	switch {
-	case now < w.holdUntil && (w.lag < lagMax || w.wasCut):
+	case now < w.holdUntil && (headroom > 0 || w.wasCut):
 		return
-	case !hasMoves && w.lag >= crowdedLag:
-		w.limit, w.narrowUntil = windowMin, now+strainMemory
-	case w.lag >= lagMax:
-		w.limit, w.narrowUntil = max(min(w.limit, w.peak)*min(Cost(lagMax)/Cost(w.lag), 0.5), windowMin), now+strainMemory
-	case now >= w.narrowUntil && w.lag < crowdedLag:
-		w.limit = openWindow
-	case w.peak >= w.limit:
-		w.limit += max(w.limit, Steps(4)) * Cost(lagMax-w.lag) / Cost(2*lagMax)
+	case headroom <= 0:
+		w.limit, w.lagsUntil = max(min(w.limit, inFlight)/max(1-headroom, 2), windowMin), now+strainMemory
+	case w.wasFull:
+		w.limit += w.limit * headroom
+	case inFlight == 0 && w.strain.UsualOfLoop >= crowdedLag:
+		w.limit = min(w.limit, w.strain.firstLimit()) // What it bore the last time says little of the next.
 	}
-	w.peak, w.holdUntil, w.wasCut = 0, now+2*w.lag, w.lag >= lagMax
+	w.wasFull, w.wasCut, w.holdUntil = false, headroom <= 0, now+max(holdMin, holdLags*w.strain.Lag)
 }
 
-// hear takes the lag of the pool's worst node.
-func (w *window) hear(now, worst time.Duration) { w.worst, w.worstUntil = worst, now+strainMemory }
-
-// isTheTrouble reports whether this node lags so much that the others must hear of it.
-func (w *window) isTheTrouble() bool { return w.own >= worstFactor*lagMax }
-
-// WatchLag names how far this node's loop and links are behind.
-func (s *Scheduler) WatchLag(lag func() time.Duration) { s.share.window.sample = lag }
-
-// IsStrained reports whether this node serves clients, and has lately lagged so much that moves must yield to them.
-func (s *Scheduler) IsStrained() bool { return s.share.window.isNarrow() && s.isServing() }
-
-// HasRoom reports whether another move may start beside those in flight, which cost so much.
-func (l *Lane) HasRoom(inFlight Cost) bool {
-	w := &l.scheduler.share.window
-	w.peak = max(w.peak, inFlight)
-	return inFlight < w.limit
+func (w *window) inFlight(s *Scheduler) Cost {
+	if s.mover == nil {
+		return 0
+	}
+	return s.mover.InFlight(w.node, s.loop.Now()-max(flightMin, flightLags*w.strain.Lag))
 }
 
-// FlightTime is for how long after its last step a move counts as in flight.
-func (l *Lane) FlightTime() time.Duration {
-	return max(flightMin, flightLags*l.scheduler.share.window.lag)
+// HearStrain takes what a node has told of itself.
+func (s *Scheduler) HearStrain(n ident.Node, strain Strain) {
+	w := s.windowFor(n)
+	if w == nil {
+		w = &window{node: n, limit: strain.firstLimit()}
+		s.windows = append(s.windows, w)
+	}
+	w.strain, w.heardAt = strain, s.loop.Now()
+	w.review(s.loop.Now(), w.inFlight(s))
+	s.reviewWindows()
+}
+
+func (s *Scheduler) windowFor(n ident.Node) *window {
+	if i := slices.IndexFunc(s.windows, func(w *window) bool { return w.node == n }); i >= 0 {
+		return s.windows[i]
+	}
+	return nil
+}
+
+// reviewWindows opens those of nodes that have enough again, or have fallen silent. Time alone may have made room in the others.
+func (s *Scheduler) reviewWindows() {
+	if len(s.windows) == 0 {
+		return
+	}
+	s.windows = slices.DeleteFunc(s.windows, func(w *window) bool {
+		return w.strain == Strain{} || s.loop.Now()-w.heardAt > strainMemory
+	})
+	if f := &s.share.flows[moves]; f.lane != nil && f.lane.source.Backlog() != (Backlog{}) {
+		f.lane.Wake()
+	}
+}
+
+// anyLags reports whether moves have lately added too much to the lag of this node, or of one that it shares queues with.
+func (s *Scheduler) anyLags() bool {
+	return slices.ContainsFunc(s.windows, func(w *window) bool { return s.loop.Now() < w.lagsUntil })
+}
+
+// IsStrained reports whether this node serves clients, and it or one that it shares queues with has little to spare.
+func (s *Scheduler) IsStrained() bool { return len(s.windows) > 0 && s.isServing() }
+
+// HasRoom reports whether another move may start that a node takes part in.
+func (l *Lane) HasRoom(n ident.Node) bool {
+	w := l.scheduler.windowFor(n)
+	if w == nil || w.inFlight(l.scheduler) < w.limit {
+		return true
+	}
+	w.wasFull = true
+	return false
 }

@@ -3,6 +3,10 @@ package sched
 import (
 	"testing"
 	"time"
+
+	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/loop"
+	"github.com/drover-mq/drover/internal/base/loop/virtual"
 )
 
 // silent is a pool whose sums never come.
@@ -32,38 +36,119 @@ func TestSlowConfirmsDoNotRaiseTheLeastRate(t *testing.T) {
 	if b.least != a.least || b.start <= a.start {
 		t.Errorf("with quick confirms the terms are %+v, and with distant copies %+v", a, b)
 	}
-	slow.moves[0].n.WatchLag(func() time.Duration { return lagMax })
+	slow.moves[0].n.WatchLag(func() Lags { return Lags{Loop: 50 * time.Millisecond} }, func(Strain) {})
 	if slow.RunFor(5 * time.Second); slow.moves[0].flow.terms().start != a.start {
 		t.Errorf("a node that lags starts at %v", slow.moves[0].flow.terms().start)
 	}
 }
 
-func TestTheWindowFollowsTheLag(t *testing.T) {
-	w, now, lag := newWindow(), time.Second, time.Duration(0)
-	w.sample = func() time.Duration { return lag }
-	// pass keeps the window full, from a backlog of 200 moves.
-	pass := func(d time.Duration) {
-		for end := now + d; now < end; now += sharePeriod {
-			w.peak = min(w.limit, Steps(200))
-			w.review(now, true)
+func TestANodeWithoutClientsStartsByItsQueuesCommits(t *testing.T) {
+	w := virtual.NewWorld(1)
+	const commit = 40 * time.Millisecond
+	s := New(w.NewLoop(), func() Delays { return Delays{w.Now() / time.Millisecond * commit, uint64(w.Now() / time.Millisecond)} })
+	lane := s.AddMoves(unbounded{&work{}})
+	w.RunFor(5 * time.Second)
+	if start := lane.flow.terms().start; start != startPartMax {
+		t.Errorf("it starts at %v", start)
+	}
+}
+
+// pair is a leader whose moves never end, and a follower that serves clients and tells it its strain.
+type pair struct {
+	*virtual.World
+	leader, follower *Scheduler
+	lane             *Lane
+	lags             Lags
+	hasMoves         bool
+	told             int
+	inFlight         Cost
+}
+
+const theFollower, another ident.Node = 7, 8
+
+func (p *pair) Backlog() Backlog                        { return Backlog{} }
+func (p *pair) Start(Class) (Cost, bool)                { return 0, false }
+func (p *pair) InFlight(ident.Node, time.Duration) Cost { return p.inFlight }
+
+func newPair(usual Lags) *pair {
+	p := &pair{World: virtual.NewWorld(1), lags: usual}
+	l := p.NewLoop()
+	p.leader, p.follower = New(l, func() Delays { return Delays{} }), New(l, func() Delays { return Delays{} })
+	p.lane = p.leader.AddMoves(p)
+	p.follower.WatchLag(func() Lags { return p.lags }, func(s Strain) {
+		p.told++
+		p.leader.HearStrain(theFollower, s)
+	})
+	loop.Every(l, 10*time.Millisecond, func() {
+		if p.follower.Confirmed(time.Millisecond); p.hasMoves {
+			p.follower.NoteMove()
+			p.fill()
+		}
+	})
+	p.RunFor(10 * time.Second)
+	return p
+}
+
+// fill starts as many of 200 moves as the follower has room for, and returns their number.
+func (p *pair) fill() (moves int) {
+	for p.inFlight = 0; moves < 200 && p.lane.HasRoom(theFollower); p.inFlight = Steps(moves) {
+		moves++
+	}
+	return moves
+}
+
+// after returns how many moves are in flight, once they have gone on for a while.
+func (p *pair) after(d time.Duration) int {
+	p.hasMoves = true
+	p.RunFor(d)
+	return p.fill()
+}
+
+func TestTheWindowFollowsTheLagThatMovesAdd(t *testing.T) {
+	for _, usual := range []Lags{{}, {Links: 80 * time.Millisecond}, {Loop: 60 * time.Millisecond}, {time.Second, time.Second}} {
+		p := newPair(usual)
+		if moves := p.after(30 * time.Second); moves < 200 {
+			t.Fatalf("%v: with the usual lag %d moves are in flight", usual, moves)
+		}
+		p.lags.Loop = max(usual.Loop, usual.Links) + addedLagMax + addedLagMax/10
+		if moves := p.after(time.Minute); moves != 2 || !p.lane.HasRoom(another) || !p.lane.HasRoom(Self) {
+			t.Fatalf("%v: with too much lag %d moves are in flight, or others wait too", usual, moves)
+		}
+		p.lags = usual
+		if moves := p.after(2*time.Second + 20*max(usual.Loop, usual.Links)); moves < 200 {
+			t.Fatalf("%v: after that lag %d moves are in flight", usual, moves)
 		}
 	}
-	if pass(time.Second); w.isNarrow() {
-		t.Fatal("the window is narrow without any lag")
+}
+
+func TestLagClosesTheWindowWithinTwoSeconds(t *testing.T) {
+	p := newPair(Lags{})
+	p.after(time.Second)
+	p.lags.Loop = 3 * addedLagMax
+	if moves := p.after(2 * time.Second); moves > 10 {
+		t.Fatalf("%d moves are in flight", moves)
 	}
-	lag = 2 * lagMax
-	if pass(2 * time.Second); w.limit != windowMin {
-		t.Fatalf("after 2 s of lag the window is %v", w.limit)
+}
+
+func TestOnlyANodeThatIsShortOfCPUBeginsWithAWindow(t *testing.T) {
+	far := newPair(Lags{time.Millisecond, 80 * time.Millisecond})
+	if moves := far.fill(); moves < 200 || far.after(time.Second) < 200 || far.told > 0 {
+		t.Errorf("beside slow links %d moves start at once, and the node has told its strain %d times", moves, far.told)
 	}
-	lag = 0
-	if pass(2 * time.Second); w.limit < Steps(200) {
-		t.Fatalf("2 s after the lag has ended the window is %v", w.limit)
+	starved := newPair(Lags{25 * time.Millisecond, 80 * time.Millisecond})
+	for range 2 {
+		if first, later := starved.fill(), starved.after(1200*time.Millisecond); first != 8 || later < 200 {
+			t.Errorf("beside a starved node %d moves start at once, and %d once those have done no harm", first, later)
+		}
+		starved.hasMoves, starved.inFlight = false, 0
+		starved.RunFor(time.Second)
 	}
-	if pass(strainMemory); w.isNarrow() {
-		t.Fatal("it has not opened again")
-	}
-	w.hear(now, worstFactor*lagMax)
-	if pass(time.Second); w.limit != windowMin {
-		t.Fatalf("beside another node that lags the window is %v", w.limit)
+}
+
+func TestTheWindowOfASilentNodeOpens(t *testing.T) {
+	p := newPair(Lags{Loop: time.Second})
+	p.follower.WatchLag(func() Lags { return p.lags }, func(Strain) {})
+	if before, later := p.fill(), p.after(strainMemory+2*restPeriod); before != 2 || later < 200 {
+		t.Errorf("%d moves start while it speaks, and %d afterwards", before, later)
 	}
 }

@@ -34,6 +34,7 @@ type statement struct {
 // Pool implements sched.Pool. It is used only on the loop.
 type Pool struct {
 	loop    loop.Loop
+	mesh    *peer.Mesh
 	self    ident.Node
 	cluster func() *meta.Cluster
 	desk    *inquiry.Desk[statement, sched.Tally]
@@ -42,13 +43,14 @@ type Pool struct {
 
 // New returns a pool. cluster may return nil.
 func New(l loop.Loop, mesh *peer.Mesh, s *sched.Scheduler, cluster func() *meta.Cluster) *Pool {
-	p := &Pool{loop: l, self: mesh.Self(), cluster: cluster}
+	p := &Pool{loop: l, mesh: mesh, self: mesh.Self(), cluster: cluster}
 	p.desk = inquiry.New(l, mesh, peer.Pace, func(said statement, reply func(sched.Tally)) {
 		if said.From != p.self {
 			s.Attend() // The metadata's leader may lead no moves, and its clients feel them most.
 		}
 		reply(p.add(said))
 	})
+	mesh.Handle(peer.Strain, func(from ident.Node, msg []byte) { hearStrain(s, from, msg) })
 	return p
 }
 
@@ -87,9 +89,6 @@ func (p *Pool) Exchange(own sched.Tally, period time.Duration, done func(sum sch
 	said := statement{From: p.self, Tally: own, Period: period}
 	if c.Upgrade.Active < version.Sixth {
 		said.Tally.Late, said.Tally.Spread = 0, 0
-	}
-	if c.Upgrade.Active < version.Seventh {
-		said.Tally.Lag = 0
 	}
 	p.desk.Ask(c.Leader, said, patience, func(sum sched.Tally, answered bool) {
 		if !answered {

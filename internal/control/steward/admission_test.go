@@ -8,21 +8,23 @@ import (
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop/virtual"
 	"github.com/drover-mq/drover/internal/base/sched"
+	"github.com/drover-mq/drover/internal/control/meta"
 )
 
 // doorway is the admission of node 5, and the order in which it has started moves.
 type doorway struct {
 	*admission
 	*virtual.World
-	t       *testing.T
-	started []ident.Group
+	t         *testing.T
+	scheduler *sched.Scheduler
+	started   []ident.Group
 }
 
 func newDoorway(t *testing.T, movesMax int) *doorway {
 	d := &doorway{World: virtual.NewWorld(1), t: t}
 	l := d.NewLoop()
-	scheduler := sched.New(l, func() sched.Delays { return sched.Delays{} })
-	d.admission = newAdmission(l, 5, Options{MovesMax: movesMax, Scheduler: scheduler}, d)
+	d.scheduler = sched.New(l, func() sched.Delays { return sched.Delays{} })
+	d.admission = newAdmission(l, 5, Options{MovesMax: movesMax, Scheduler: d.scheduler}, d)
 	d.RunFor(time.Second)
 	return d
 }
@@ -40,7 +42,7 @@ func (d *doorway) gather(g *group) (*group, sched.Cost, time.Duration) {
 	return g, sched.Steps(5), 10 * time.Millisecond
 }
 
-func (d *doorway) countWaiting() int { return len(slices.Collect(d.eachWaiting)) }
+func (d *doorway) countWaiting() int { return len(slices.Collect(d.line.each)) }
 
 func TestShelvesPayTheirCostAndStartOneAtATime(t *testing.T) {
 	d := newDoorway(t, 100)
@@ -150,4 +152,23 @@ func TestMovesThatStartTogetherCarryOnlySoManyBodies(t *testing.T) {
 	if d.Start(sched.Drain); len(d.started) != 6 {
 		t.Errorf("%d moves started together", len(d.started))
 	}
+}
+
+func TestMovesPassThoseThatANodeHasNoRoomFor(t *testing.T) {
+	d := newDoorway(t, 100)
+	const slow, slower, sound = 6, 7, 8
+	for _, n := range []ident.Node{slow, slower} {
+		d.scheduler.HearStrain(n, sched.Strain{Lag: time.Second})
+	}
+	for id, nodes := range [][]ident.Node{{slow}, {slow}, {slow, slower}, {slower}, {slower}, {slow}, {sound}} {
+		d.enqueue(sched.Drain, applicant{&group{id: ident.Group(id), record: &meta.Queue{Desired: nodes}}, 3, 0, 6, 0}, sched.Steps(1))
+	}
+	if d.RunFor(200 * time.Millisecond); !slices.Equal(d.started, []ident.Group{0, 1, 3, 4, 6}) || d.countWaiting() != 2 {
+		t.Errorf("%v have started, and %d wait", d.started, d.countWaiting())
+	}
+	d.release(d.running[0])
+	if d.RunFor(100 * time.Millisecond); !slices.Equal(d.started[5:], []ident.Group{5}) {
+		t.Errorf("once one of the two nodes has room, %v have started", d.started)
+	}
+	d.expect(0, 1, 3, 4, 6, 5, 2)
 }

@@ -10,42 +10,83 @@ import (
 	"github.com/drover-mq/drover/internal/base/room"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
+	"github.com/drover-mq/drover/internal/raft/member"
 )
 
-// movesAtOnce drains a node, and returns how many moves the busiest node usually led meanwhile.
-func (r *rig) movesAtOnce(via, leaver *machine) int {
-	r.do(via, meta.Drain{Selection: meta.Selection{Nodes: []string{leaver.name}}})
+// laggard is a cluster of five, in which one node serves clients and may lag. The links of the other nodes show nothing of that.
+type laggard struct {
+	*rig
+	leader, slow, leaver *machine
+}
+
+func newLaggard(t *testing.T, usual time.Duration) *laggard {
+	r := newRig(t, 1, 5, withoutShelves)
+	leader := r.metadataLeader()
+	others := except(r.nodes, leader)
+	for i := range 900 {
+		r.declare(leader, fmt.Sprint("idle", i))
+	}
+	r.net.Delay = func(_, _ string) time.Duration { return 10 * ms }
+	others[0].loop.FeignedLag = usual
+	r.newStopwatch(others[:1])
+	return &laggard{r, leader, others[0], others[1]}
+}
+
+// drain returns how many moves the busiest leader usually ran that the slow node took part in, and the most that any ran without it.
+// Meanwhile that node's lag follows the number of its moves.
+func (l *laggard) drain(lag func(moves int) time.Duration) (usualWith, mostWithout int) {
+	l.slow.loop.FeignedLag = lag(0)
+	l.RunFor(time.Second)
+	l.do(l.leader, meta.Drain{Selection: meta.Selection{Nodes: []string{l.leaver.name}}})
+	isSlow := func(m member.Member) bool { return m.Node == l.slow.Mesh.Self() }
 	var counts []int
-	r.every(50*ms, func() {
-		most := 0
-		for _, n := range r.nodes {
-			most = max(most, n.Steward.Stats().Running)
+	l.every(50*ms, func() {
+		most, all := 0, 0
+		for _, n := range l.nodes {
+			with := 0
+			for _, g := range n.Raft.Replicas() {
+				if members := g.Config().Members; g.Leading() && len(members) > 3 && slices.ContainsFunc(members, isSlow) {
+					with++
+				}
+			}
+			most, all, mostWithout = max(most, with), all+with, max(mostWithout, n.Steward.Stats().Running-with)
 		}
-		counts = append(counts, most)
+		counts, l.slow.loop.FeignedLag = append(counts, most), lag(all)
 	})
-	r.await("the drain", leaver.bare)
+	l.await("the drain", l.leaver.bare)
 	slices.Sort(counts)
-	return counts[len(counts)/2]
+	return counts[len(counts)/2], mostWithout
 }
 
 func TestMovesYieldToANodeThatLagsAndTheDrainStillEnds(t *testing.T) {
 	for _, lag := range []time.Duration{0, 150 * ms, 600 * ms} {
 		t.Run(fmt.Sprint(lag), func(t *testing.T) {
 			t.Parallel()
-			r := newRig(t, 1, 5, withoutShelves)
-			leader := r.metadataLeader()
-			others := except(r.nodes, leader)
-			for i := range 900 {
-				r.declare(leader, fmt.Sprint("idle", i))
-			}
-			r.net.Delay = func(_, _ string) time.Duration { return 10 * ms }
-			r.newStopwatch(others[:1])
-			others[0].loop.FeignedLag = lag // The links of the other nodes show nothing of it.
-			r.RunFor(3 * time.Second)
-			if most := r.movesAtOnce(leader, others[1]); (most <= 3) != (lag > 0) {
-				t.Errorf("a node led %d moves at once", most)
+			with, without := newLaggard(t, 0).drain(func(int) time.Duration { return lag })
+			if (with <= 3) != (lag > 0) || without <= 10 {
+				t.Errorf("a node led %d moves at once with the one that lags, and %d without it", with, without)
 			}
 		})
+	}
+}
+
+func TestMovesDoNotYieldToLagThatTheyDoNotCause(t *testing.T) {
+	t.Parallel()
+	if with, _ := newLaggard(t, 60*ms).drain(func(int) time.Duration { return 60 * ms }); with <= 6 {
+		t.Errorf("a node led %d moves at once with the one that lags", with)
+	}
+}
+
+func TestMovesAddLittleToTheLagOfANodeThatIsShortOfCPU(t *testing.T) {
+	t.Parallel()
+	var worst time.Duration
+	newLaggard(t, 60*ms).drain(func(moves int) time.Duration {
+		lag := 60*ms + time.Duration(moves)*15*ms
+		worst = max(worst, lag)
+		return lag
+	})
+	if worst > 800*ms {
+		t.Errorf("it lagged by %v", worst)
 	}
 }
 

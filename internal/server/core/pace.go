@@ -25,12 +25,12 @@ func (c *Core) clientDelays() sched.Delays {
 	return sched.Delays{Sum: sum, Count: count}
 }
 
-// lag is the signal that moves share with the door. A node that is handing over all that it leads must not wait for its own lag, which that will end.
-func (c *Core) lag() time.Duration {
+// lags are the signal that moves share with the door. A node that is handing over all that it leads must not wait for its own lag, which that will end.
+func (c *Core) lags() sched.Lags {
 	if self := c.Mesh.Self(); c.Mesh.Resting(self) || c.Mesh.Sick(self) {
-		return 0
+		return sched.Lags{}
 	}
-	return max(c.loop.Lag(), c.Mesh.Lag())
+	return sched.Lags{Loop: c.loop.Lag(), Links: c.Mesh.Lag()}
 }
 
 // checkStrain runs every tidyPeriod.
@@ -42,8 +42,9 @@ func (c *Core) checkStrain() {
 
 // startPacing has the scheduler follow the operator's settings, and pace moves together with the other nodes.
 func (c *Core) startPacing() {
-	c.Scheduler.Join(pacer.New(c.loop, c.Mesh, c.Scheduler, c.Feed.Cluster))
-	c.Scheduler.WatchLag(c.lag)
+	pool := pacer.New(c.loop, c.Mesh, c.Scheduler, c.Feed.Cluster)
+	c.Scheduler.Join(pool)
+	c.Scheduler.WatchLag(c.lags, func(s sched.Strain) { pool.Tell(c.Raft.Neighbours(), s) })
 	c.Queues.PaceBackups(c.Scheduler.NewLine(sched.Balance))
 	c.Sessions.OnConfirm = c.Scheduler.Confirmed
 	c.Feed.OnCluster(c.setPace)

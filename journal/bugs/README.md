@@ -5,6 +5,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | open | |
 |---|---|
 | [reports-that-mislead](reports-that-mislead.md) | The age of the oldest message is too low after a salvage |
+| [delete-on-full-disks-drops-letters](delete-on-full-disks-drops-letters.md) | A plain delete drops the `at-least-once` letters that have filled the disks |
 | [stalled-devices-hold-up-a-sound-one](stalled-devices-hold-up-a-sound-one.md) | Devices that stall in their retained messages hold up all messages of a sound one |
 | [removed-node-of-an-old-release-keeps-its-messages](removed-node-of-an-old-release-keeps-its-messages.md) | A removed node that returns with an older release never erases its messages |
 | [killed-mover-drops-a-last-attempt](killed-mover-drops-a-last-attempt.md) | With `--allow-last-attempts`, a mover that is killed makes the source drop the messages on their last attempt |

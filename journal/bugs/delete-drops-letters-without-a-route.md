@@ -21,5 +21,5 @@ Two other rules failed in the simulator. To wait for ever left closed queues tha
 
 ## Cost
 
-**On full disks the letters are still dropped,** since no place has room for them and the client has asked for the delete. If the leader changes just then, they are kept, and an operator's second delete frees the room.
+**Letters that have filled the disks [are still dropped](delete-on-full-disks-drops-letters.md).** If the leader changes just then, they are kept, and an operator's second delete frees the room.
 In a vhost at its `max-stored-bytes` they count until the quarantine is purged.

@@ -141,3 +141,15 @@ func TestOnlyADeleteOnFullDisksDropsLettersThatHaveNoRoute(t *testing.T) {
 		}
 	}
 }
+
+func TestADeleteKeepsLettersThatTheLastRoomOfFullDisksCouldTake(t *testing.T) {
+	w, p := newDelayQueue(t, 1), new(publisher)
+	p.send(w.nodes[3], 40, 100<<10)
+	w.RunFor(10 * time.Second)
+	w.onlyFloors = true
+	w.nodes[3].queue.Seal(session.SealOptions{}, always, func(int, error) {})
+	w.RunFor(routeWait / 2)
+	if left := w.stats().Dead; left != 40 {
+		t.Errorf("%d of 40 letters are left", left)
+	}
+}

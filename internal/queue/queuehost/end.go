@@ -40,10 +40,31 @@ func (m *Machine) mustClose() bool {
 
 // noteRemoval precedes a Purge or a Seal.
 func (l *leader) noteRemoval() {
-	if disks := l.host.options.Disks; disks != nil && l.lifeState() == queue.Open {
-		refusal := disks.Refusal(l.id, l.group.Config(), room.Request{Bytes: entryBytes})
-		l.endedWithoutRoom = refusal != "" && refusal != protocol.CopiesLag
+	if l.lifeState() != queue.Open {
+		return
 	}
+	if l.bytesToFree = 0; l.disksLack(room.Request{Bytes: entryBytes}) {
+		l.bytesToFree = l.heldBytes()
+	}
+}
+
+// disksLack does not count a copy that only lags.
+func (l *leader) disksLack(r room.Request) bool {
+	disks := l.host.options.Disks
+	if disks == nil {
+		return false
+	}
+	refusal := disks.Refusal(l.id, l.group.Config(), r)
+	return refusal != "" && refusal != protocol.CopiesLag
+}
+
+// slightBytes is so little that a delete would gain no room by dropping it.
+const slightBytes = 1 << 20
+
+// lettersFillTheDisks reports whether a deleted queue still has more than the disks' last room could take.
+func (l *leader) lettersFillTheDisks() bool {
+	held := l.heldBytes()
+	return held > slightBytes && l.disksLack(room.Request{Bytes: held, Through: room.Full})
 }
 
 // reviewClosure keeps the queue and its record in step.

@@ -2,7 +2,6 @@ package queuehost
 
 import (
 	"bytes"
-	"cmp"
 	"iter"
 	"time"
 
@@ -21,6 +20,8 @@ type letters struct {
 	memory    fair.Holder
 	// deletedAt is when it first saw that the queue was deleted, or zero.
 	deletedAt time.Duration
+	// mustMakeRoom says that the delete came on full disks, and has not freed most of the queue's room without its letters.
+	mustMakeRoom bool
 }
 
 func (l *leader) passLetters() {
@@ -63,11 +64,8 @@ func (t *letters) StepSoon()           { t.leader.stepSoon() }
 // routeWait is how long the letters of a deleted queue wait for a route, which may be being declared again.
 const routeWait = time.Minute
 
-// slightBytes is so little that a delete would gain no room by dropping it.
-const slightBytes = 1 << 20
-
-// WithoutRoute lets a deleted queue end, since its client cannot reach it any more. Full disks have no room for its
-// letters in the quarantine, and the delete may be what is meant to free them. So only then does it drop any.
+// WithoutRoute lets a deleted queue end, since its client cannot reach it any more. It drops letters only if the delete
+// could not free full disks otherwise. See journal/bugs/delete-on-full-disks-drops-letters.md.
 func (t *letters) WithoutRoute() deadletter.Unroutable {
 	l := t.leader
 	if !t.State().KeepsUnroutable() {
@@ -76,9 +74,11 @@ func (t *letters) WithoutRoute() deadletter.Unroutable {
 	if !t.State().WasDeleted() {
 		return deadletter.Waits
 	}
-	t.deletedAt = cmp.Or(t.deletedAt, l.now())
+	if t.deletedAt == 0 {
+		t.deletedAt, t.mustMakeRoom = l.now(), l.bytesToFree > 0 && l.heldBytes() > l.bytesToFree/2
+	}
 	switch {
-	case l.endedWithoutRoom && l.heldBytes() > slightBytes:
+	case t.mustMakeRoom && l.lettersFillTheDisks():
 		return deadletter.IsDropped
 	case l.now() >= t.deletedAt+routeWait:
 		return deadletter.IsQuarantined

@@ -5,11 +5,11 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | open | |
 |---|---|
 | [reports-that-mislead](reports-that-mislead.md) | The age of the oldest message is too low after a salvage |
+| [forgotten-bindings-drop-publishes](forgotten-bindings-drop-publishes.md) | After a recovery of the metadata, some publishes for forgotten bindings are confirmed and dropped |
 | [delete-on-full-disks-drops-letters](delete-on-full-disks-drops-letters.md) | A plain delete drops the `at-least-once` letters that have filled the disks |
 | [stalled-devices-hold-up-a-sound-one](stalled-devices-hold-up-a-sound-one.md) | Devices that stall in their retained messages hold up all messages of a sound one |
 | [removed-node-of-an-old-release-keeps-its-messages](removed-node-of-an-old-release-keeps-its-messages.md) | A removed node that returns with an older release never erases its messages |
 | [killed-mover-drops-a-last-attempt](killed-mover-drops-a-last-attempt.md) | With `--allow-last-attempts`, a mover that is killed makes the source drop the messages on their last attempt |
-| [forgotten-bindings-drop-publishes](forgotten-bindings-drop-publishes.md) | After a recovery of the metadata, publishes for forgotten bindings are confirmed and dropped |
 | [lagging-follower-cannot-catch-up-on-full-disks](lagging-follower-cannot-catch-up-on-full-disks.md) | A follower that lagged while all disks filled up may have no room to catch up |
 | [publish-follows-its-will](publish-follows-its-will.md) | A device's publish can follow its will, if its node is cut off |
 | [mqtt-repeats-after-a-failure](mqtt-repeats-after-a-failure.md) | After a failure, an MQTT publish with QoS 2 comes twice, and a will can follow a DISCONNECT or come again |

@@ -1,25 +1,34 @@
-# After a recovery of the metadata, publishes for forgotten bindings are confirmed and dropped
+# After a recovery of the metadata, some publishes for forgotten bindings are confirmed and dropped
 
 Status: open
 
 ## How it shows
 
-The metadata is recovered with `--accept-loss` from a copy that lacked the last bindings. A publish that only those would have routed reaches no queue, and is confirmed, until the definitions are imported again. The latest retained messages and wills can be gone too.
+The metadata is recovered with `--accept-loss` from a copy that lacked the last bindings. A publish that only those would have routed reached no queue, and was confirmed, until the definitions were imported again. The latest retained messages and wills can be gone too.
 
 ## Cause
 
-Only the metadata has bindings, and nothing tells a route that was forgotten from one that never was. Dead letters are kept for an hour, and publishes are not.
+Only the metadata has bindings, and nothing tells a route that was forgotten from one that never was. Dead letters were kept for an hour, and publishes were not.
 
-## Why it is open
+## What is fixed
+
+In that hour, the quarantine takes each message that would be confirmed without a route ([forgottenroutes.go](../../internal/frontend/broker/forgottenroutes.go)). Its confirm waits for that.
+This leaves out what is returned, retained, sent without confirms or with QoS 0, or sent to a name that begins with `amq.`, as replies are.
+
+It costs room: events without a subscriber are stored for an hour after each recovery, and count for their vhost's limit until the quarantine is purged.
+
+## What is left
+
+- A publish after that hour.
+- A publish that some other queue takes. The forgotten queue misses it.
+- The result of a transaction that also acks. Its targets are fixed before it is stored, so the quarantine would have to be one of them.
 
 | option | verdict |
 |---|---|
-| Nack every unroutable publish in that hour | Not built. Events without a subscriber are normal, and a nack closes an MQTT connection. After each recovery, which usually loses nothing, fleets would loop for an hour with no way to end it |
-| The same, until the operator says that the routes are back | It needs a new command, and has the same cost until then |
-| Only in vhosts to which a forgotten queue returns | It misses the forgotten bindings of known queues, and all that is published before that queue is reported |
+| Nack what has no route | Not built. Events without a subscriber are normal, and a nack closes an MQTT connection, so fleets would loop after each recovery |
+| Keep them until the operator says that the routes are back | It needs a new command and a state for each vhost. An operator who misses it has the disks fill |
+| Refuse every publish through an exchange until then | Only this covers a route that is partly forgotten. It makes each recovery an outage, although most lose nothing |
 
-A mandatory publish is returned, as any without a route.
+## Tests
 
-## Test
-
-`broker`: `TestAPublishWhoseRouteMayBeForgottenIsNotConfirmed` is expected to fail.
+`broker/forgottenroutes_test.go`. There `TestAJobIsNotFinishedByAResultWhoseRouteMayBeForgotten` is expected to fail.

@@ -109,6 +109,6 @@ func (ch *Channel) DiscardQueue(q *meta.Queue, done func(*amqp.Error)) {
 }
 
 // PublishFromDevice is Publish for a message that is not mandatory, and that the caller may have retained.
-func (ch *Channel) PublishFromDevice(m amqp.Message, isRetained bool, tag uint64) {
-	ch.publishInTurn(m, publisher.Request{Tag: tag, IsRetained: isRetained})
+func (ch *Channel) PublishFromDevice(m amqp.Message, isRetained, isAtMostOnce bool, tag uint64) {
+	ch.publishInTurn(m, publisher.Request{Tag: tag, IsRetained: isRetained, IsAtMostOnce: isAtMostOnce})
 }

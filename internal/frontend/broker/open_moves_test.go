@@ -23,19 +23,3 @@ func TestAStoppedImportRefusesOnlyWhatItWillRoute(t *testing.T) {
 	tx.send("amq.direct", "nobody's", "result")
 	tx.do(tx.TxCommit)
 }
-
-// A restore of a backup that was made just after a recovery begins the same wait for routes as the recovery did.
-func TestAPublishWhoseRouteMayBeForgottenIsNotConfirmed(t *testing.T) {
-	known.Bug(t, "forgotten-bindings-drop-publishes", "confirms")
-	r := newRig(t)
-	a := r.connect(0)
-	a.durable("q", nil)
-	begun, _ := r.apply(meta.BeginRestore{RestoreScope: meta.RestoreScope{Backup: "b"}})
-	if _, err := r.apply(meta.NoteFills{Number: begun.Ticket, AwaitsRoutes: true}); err != nil {
-		t.Fatal(err)
-	}
-	r.settle()
-	a.sendLoosely("amq.direct", "forgotten")
-	r.settle()
-	a.wantConfirms("-")
-}

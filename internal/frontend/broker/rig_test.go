@@ -199,6 +199,7 @@ func ask[T any](n *node, read func() (T, error), done func(T, error)) {
 
 func (n *node) Cluster() *meta.Cluster {
 	c := &meta.Cluster{Access: n.r.state.Access(), Upgrade: n.r.state.Upgrade, Held: n.r.state.HeldVHosts(), Paused: n.r.state.PausedVHosts()}
+	c.RoutesDueMillis = n.r.state.RoutesDueMillis
 	for _, n := range n.r.nodes {
 		c.Nodes = append(c.Nodes, meta.Node{ID: n.mesh.Self()})
 	}

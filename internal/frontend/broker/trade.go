@@ -95,8 +95,10 @@ func (ch *Channel) answeredByQueues(msg publisher.Message, f publisher.Fate) {
 		ch.trader.noteSaved(&msg)
 	}
 	switch {
-	case msg.InPlaceOf != nil && f == publisher.Saved:
+	case msg.InPlaceOf != nil && f == publisher.Saved && msg.InPlaceOf.IsTraded:
 		ch.answered(*msg.InPlaceOf, publisher.Unroutable)
+	case msg.InPlaceOf != nil && f == publisher.Saved:
+		ch.answered(*msg.InPlaceOf, publisher.Saved)
 	case msg.InPlaceOf != nil:
 		msg.InPlaceOf.UndoesAcks = true
 		ch.answered(*msg.InPlaceOf, max(f, publisher.Unsaved))
@@ -104,21 +106,28 @@ func (ch *Channel) answeredByQueues(msg publisher.Message, f publisher.Fate) {
 		msg.UndoesAcks = f != publisher.Saved && !msg.FailedOnlyAtLimits // A queue that still refuses it has it as a dead letter.
 		ch.answered(msg, ch.trader.fateOfResent(&msg, f))
 	case mayTrade(&msg, f):
-		if ch.trader == nil {
-			ch.trader = &trader{ch: ch}
-		}
-		ch.trader.hold(msg, f)
+		ch.holdBack().await(msg, f)
+	case f == publisher.Unroutable && ch.mayHaveLostItsRoute(&msg):
+		ch.holdBack().quarantine(msg, "it has no route, and a recovery of the metadata may have forgotten that")
 	default:
 		ch.answered(msg, f)
 	}
 }
 
-func (t *trader) hold(msg publisher.Message, f publisher.Fate) {
+// holdBack counts a message whose answer waits for trader.release.
+func (ch *Channel) holdBack() *trader {
+	if ch.trader == nil {
+		ch.trader = &trader{ch: ch}
+	}
+	ch.trader.held++
+	return ch.trader
+}
+
+func (t *trader) await(msg publisher.Message, f publisher.Fate) {
 	wait := tradeWait
 	if t.vainWaits >= vainWaitsMax { // An ack that came in the same read still counts.
 		wait = 0
 	}
-	t.held++
 	t.ch.b.node.Loop.After(wait, func() { t.decide(msg, f) })
 }
 
@@ -133,7 +142,7 @@ func (t *trader) decide(msg publisher.Message, f publisher.Fate) {
 	}
 	t.vainWaits, msg.IsTraded = 0, true
 	if f == publisher.Unroutable {
-		t.quarantine(msg)
+		t.quarantine(msg, "it has no route, and its session has accepted a job without waiting to hear that")
 		return
 	}
 	msg.Terms.Options |= queue.IsResult | queue.InExchange | queue.MayRepeat
@@ -149,11 +158,10 @@ func (t *trader) release(then func()) {
 }
 
 // quarantine tries for as long as the client can be told. After that the acks behind the message are undone.
-func (t *trader) quarantine(msg publisher.Message) {
+func (t *trader) quarantine(msg publisher.Message, reason string) {
 	ch := t.ch
 	send := func() {
-		ch.b.node.Warn("moving a message to "+meta.QuarantineQueue, "vhost", ch.conn.vhost, "user", ch.conn.user,
-			"reason", "it has no route, and its session has accepted a job without waiting to hear that")
+		ch.b.node.Warn("moving a message to "+meta.QuarantineQueue, "vhost", ch.conn.vhost, "user", ch.conn.user, "reason", reason)
 		ch.publisher.Publish(forQuarantine(msg))
 	}
 	if q, isCached := ch.b.node.Metadata.Cached(ch.conn.vhost, meta.QuarantineQueue); isCached && !q.HasEnded() {
@@ -165,10 +173,10 @@ func (t *trader) quarantine(msg publisher.Message) {
 		case err == nil:
 			t.release(send)
 		case ch.isHeard():
-			ch.b.node.Loop.After(declarePause, func() { t.quarantine(msg) })
+			ch.b.node.Loop.After(declarePause, func() { t.quarantine(msg, reason) })
 		default:
 			msg.UndoesAcks = true
-			t.release(func() { ch.answered(msg, publisher.Unroutable) })
+			t.release(func() { ch.answered(msg, publisher.GivenUp) })
 		}
 	})
 }

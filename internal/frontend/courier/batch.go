@@ -61,7 +61,7 @@ func (s *routeBatch) done(targets [][]deadletter.Target) {
 
 func (s *routeBatch) awaitsRoutes() bool {
 	cluster := s.b.Metadata.Cluster()
-	return cluster != nil && (s.b.Loop.Wall().UnixMilli() < cluster.RoutesDueMillis || cluster.IsHeld(s.vhost))
+	return cluster != nil && (cluster.AwaitsRoutes(s.b.Loop.Wall()) || cluster.IsHeld(s.vhost))
 }
 
 // mayYetFindRoute reports whether a letter without a target will be routed again, whatever its queue's strategy.

@@ -71,7 +71,7 @@ func (c *Conn) publish(r request) {
 		}
 		p.unreleased.add(r.ID)
 	}
-	c.channel.PublishFromDevice(r.Message, r.Retains, tag)
+	c.channel.PublishFromDevice(r.Message, r.Retains, r.QoS == 0, tag)
 }
 
 // Refused implements broker.Sink.

@@ -54,6 +54,8 @@ type Request struct {
 	Mandatory, Committing bool
 	// IsRetained says that MQTT keeps the message for later subscribers, so it is not dropped for want of a route.
 	IsRetained bool
+	// IsAtMostOnce says that it has QoS 0 of MQTT, so its device hears no answer.
+	IsAtMostOnce bool
 	// Options are added to its terms.
 	Options queue.Options
 	// Unconfirmed says that nobody would hear a nack.

@@ -127,6 +127,9 @@ func (pb *Publisher) Start(b *Hub, vhost *quota.Tenant, c Client, goesOn bool) {
 // SetCommit is called with one as it begins, and with nil as it ends.
 func (pb *Publisher) SetCommit(c Commit) { pb.commit = c }
 
+// HasCommit reports whether one has taken over.
+func (pb *Publisher) HasCommit() bool { return pb.commit != nil }
+
 func (pb *Publisher) vets(p *flight) bool {
 	return p.Committing && pb.commit != nil && pb.commit.Vets()
 }

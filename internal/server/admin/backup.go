@@ -99,7 +99,7 @@ func (s *server) backupQueues(r *http.Request, q *backup.Query) (c backup.Catalo
 		}
 	}
 	cluster := s.metadata.Cluster()
-	c.Cluster, c.AwaitsRoutes = fmt.Sprint(cluster.ID), time.Now().UnixMilli() < cluster.RoutesDueMillis
+	c.Cluster, c.AwaitsRoutes = fmt.Sprint(cluster.ID), cluster.AwaitsRoutes(time.Now())
 	for status, err := range s.metadata.EachQueue(r.Context(), meta.QueueQuery{VHost: q.VHost, Name: q.Name, NewerThan: q.NewerThan, WithClosed: q.WithClosed}) {
 		if err != nil {
 			return c, err

@@ -11,11 +11,19 @@ import (
 
 	amqp "github.com/rabbitmq/amqp091-go"
 
-	"github.com/drover-mq/drover/test/known"
 	"github.com/drover-mq/drover/test/lab/cluster"
 )
 
 const riskLast = "--allow-last-attempts"
+
+// toSpent are the keys of a policy that leads to the queue "spent".
+const toSpent = `"dead-letter-exchange": "", "dead-letter-routing-key": "spent"`
+
+// catchLastAttempts gives every queue without another policy the route that riskLast needs.
+func (s side) catchLastAttempts(t *testing.T) {
+	dial(t, s.urls[0]).queue("spent", table{"x-queue-type": "classic"})
+	s.api.do(t, "PUT /api/policies/%2F/spent", `{"pattern": "^(?!spent$)", "apply-to": "queues", "priority": -1, "definition": {`+toSpent+`}}`, nil)
+}
 
 // Each run ends at a full target, and tells the operator to run it again. No run may cost a waiting message its last attempt.
 func TestRunsAgainstAFullTargetDoNotWearOutMessages(t *testing.T) {
@@ -32,6 +40,7 @@ func TestRunsAgainstAFullTargetDoNotWearOutMessages(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			from, to := startCountingDrover(t), startLoneDrover(t)
+			from.catchLastAttempts(t)
 			from.api.do(t, "PUT /api/vhosts/%2F", c.vhost, nil)
 			to.api.do(t, "PUT /api/policies/%2F/small", `{"pattern": "^q$", "definition": `+c.limit+`}`, nil)
 			old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
@@ -57,6 +66,7 @@ func TestRunsAgainstAFullTargetDoNotWearOutMessages(t *testing.T) {
 func TestALowDeliveryLimitDoesNotKeepMessagesFromATargetWithRoom(t *testing.T) {
 	t.Parallel()
 	from, to := startCountingDrover(t), startLoneDrover(t)
+	from.catchLastAttempts(t)
 	old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
 	for _, c := range []client{old, moved} {
 		c.queue("q", table{"x-delivery-limit": 1, "x-max-length-bytes": 1000})
@@ -76,6 +86,7 @@ func TestAMessageOnItsLastAttemptIsKeptUntilTheTargetHasRoom(t *testing.T) {
 		t.Run(fmt.Sprint(limit), func(t *testing.T) {
 			t.Parallel()
 			from, to := startCountingDrover(t), startLoneDrover(t)
+			from.catchLastAttempts(t)
 			old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
 			limitBytes := func(n int) {
 				to.api.do(t, "PUT /api/policies/%2F/small", fmt.Sprintf(`{"pattern": "^q$", "definition": {"max-length-bytes": %d}}`, n), nil)
@@ -152,6 +163,7 @@ func TestALastAttemptBehindARefusedBatchIsKept(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			from, to := startCountingDrover(t), startLoneDrover(t)
+			from.catchLastAttempts(t)
 			old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
 			messages := wornBehindFresh(t, from.urls[0], 0)
 			to.api.do(t, "PUT /api/policies/%2F/small", `{"pattern": "^q$", "definition": {"max-length-bytes": 1}}`, nil)
@@ -194,7 +206,8 @@ func TestALastAttemptThatTheTargetRefusesWithAnErrorIsKept(t *testing.T) {
 			from, node := startCountingDrover(t), startClusterWith(t, cluster.Config{Nodes: 1, Args: []string{"--max-message-size", "1MiB"}}).node(0)
 			to := side{api: apiOf(node), urls: []string{node.AMQPURL()}, drover: true}
 			old := dial(t, from.urls[0])
-			from.api.do(t, "PUT /api/policies/%2F/few", `{"pattern": "^q$", "definition": {"delivery-limit": 3}}`, nil)
+			from.catchLastAttempts(t)
+			from.api.do(t, "PUT /api/policies/%2F/few", `{"pattern": "^q$", "definition": {"delivery-limit": 3, `+toSpent+`}}`, nil)
 			old.queue("q", table{"x-queue-type": kind})
 			old.send("", "q", "small", strings.Repeat("x", 2<<20))
 			small := old.take("q")
@@ -225,6 +238,7 @@ func TestALastAttemptThatTheTargetRefusesWithAnErrorIsKept(t *testing.T) {
 func TestALastAttemptIsKeptUntilTheMoverMayPublishAgain(t *testing.T) {
 	t.Parallel()
 	from, to := startCountingDrover(t), startLoneDrover(t)
+	from.catchLastAttempts(t)
 	old := dial(t, from.urls[0])
 	messages := wornBehindFresh(t, from.urls[0], 0)
 	permit := func(write string) { // This fails if the mover has ended, which finish reports.
@@ -244,6 +258,7 @@ func TestALastAttemptIsKeptUntilTheMoverMayPublishAgain(t *testing.T) {
 func TestLastAttemptsInHandAreMovedAfterTheSourceHasTakenThemBack(t *testing.T) {
 	t.Parallel()
 	from, to := startCountingDrover(t), startLoneDrover(t)
+	from.catchLastAttempts(t)
 	messages := wornBehindFresh(t, from.urls[0], 0)
 	to.api.do(t, "PUT /api/policies/%2F/small", `{"pattern": "^q$", "definition": {"max-length-bytes": 1}}`, nil)
 	l, err := net.Listen("tcp", "127.0.0.1:0")
@@ -275,6 +290,7 @@ func TestLastAttemptsInHandAreMovedAfterTheSourceHasTakenThemBack(t *testing.T) 
 // lastAckAdmitsNothing has the target take 50 messages. To acknowledge those would make room in the window for the worn ones.
 func lastAckAdmitsNothing(t *testing.T, from side) {
 	to := startLoneDrover(t)
+	from.catchLastAttempts(t)
 	messages := wornBehindFresh(t, from.urls[0], 0)
 	to.api.do(t, "PUT /api/policies/%2F/small", `{"pattern": "^q$", "definition": {"max-length-bytes": 200}}`, nil)
 	a := startMover(t, from, to, "--window", "200", riskLast).finish(t, 1).of("q")
@@ -306,15 +322,23 @@ func TestAQueueWhoseLimitCountsTheMoverIsMovedOnlyWithConsent(t *testing.T) {
 			wantEqual(t, "moved without consent", a.of(name).Moved, 0)
 		}
 	}
+	for _, a := range []account{startMover(t, from, to, "--dry-run", riskLast).finish(t, 3), startMover(t, from, to, riskLast).finish(t, 1)} {
+		for _, name := range []string{"q", "caught", "one"} {
+			a.of(name).wantError(t, "dead-letter-routing-key")
+			wantEqual(t, "moved without a dead-letter queue", a.of(name).Moved, 0)
+		}
+	}
+	from.catchLastAttempts(t)
+	must(t, old.QueueBind("spent", "", "amq.fanout", false, nil))
 	startMover(t, from, to, riskLast).finish(t, 0)
 	for _, name := range []string{"q", "caught", "one"} {
 		wantEqual(t, "the headers, which would show an earlier delivery", len(moved.expect(name, "m").Headers), 0)
 	}
 }
 
-func TestAKilledMoverCostsNoLastAttempt(t *testing.T) {
-	known.Bug(t, "killed-mover-drops-a-last-attempt", "the source has dropped")
-	from, to := startCountingDrover(t), startLoneDrover(t)
+// killedMoverLosesNothing kills it while it holds a message on its last attempt.
+func killedMoverLosesNothing(t *testing.T, from side) {
+	to := startLoneDrover(t)
 	old := dial(t, from.urls[0])
 	for _, c := range []client{old, dial(t, to.urls[0])} {
 		c.queue("q", table{"x-delivery-limit": 3})
@@ -322,16 +346,16 @@ func TestAKilledMoverCostsNoLastAttempt(t *testing.T) {
 	to.api.do(t, "PUT /api/policies/%2F/small", `{"pattern": "^q$", "definition": {"max-length-bytes": 1}}`, nil)
 	old.send("", "q", "worn")
 	wear(t, old, 3)
+	eventually(t, "it has gone back", func() bool { state, _ := old.inspect("q"); return state.Messages == 1 })
+	startMover(t, from, to, "--dry-run", riskLast).finish(t, 3).of("q").wantError(t, "dead-letter-routing-key")
+	from.catchLastAttempts(t)
 	m := startMover(t, from, to, "--follow", riskLast)
 	awaitTaken(t, old)
 	must(t, m.Process.Kill())
-	var state amqp.Queue
-	eventually(t, "the mover's consumer is gone", func() bool {
-		var err error
-		state, err = old.inspect("q")
-		return err == nil && state.Consumers == 0
-	})
-	if state.Messages == 0 {
-		t.Error("the source has dropped the message")
-	}
+	old.expect("spent", "worn")
+}
+
+func TestAKilledMoverLosesNoLastAttempt(t *testing.T) {
+	t.Parallel()
+	killedMoverLosesNothing(t, startCountingDrover(t))
 }

@@ -56,6 +56,7 @@ func TestTheMoverIsNotDoneWhileASkippedQueueCanDeadLetterIntoAMovedOne(t *testin
 func TestADryRunRefusesAnEmptyQueueThatTheMoveWouldRefuse(t *testing.T) {
 	t.Parallel()
 	from, to := startRabbitMQ4(t, 1).side, startLoneDrover(t)
+	from.catchLastAttempts(t)
 	dial(t, from.urls[0]).queue("q", table{"x-queue-type": "quorum", "x-delivery-limit": 5})
 	startMover(t, from, to, "--dry-run").finish(t, 3).of("q").wantError(t, "delivery limit of 5")
 	startMover(t, from, to, "--dry-run", "--allow-last-attempts").finish(t, 0)

@@ -122,6 +122,7 @@ func TestTheMoverDoubtsASourceThatSaysItIsEmpty(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			from, to := startCountingDrover(t), startLoneDrover(t)
+			from.catchLastAttempts(t)
 			s := stock{queues: []string{"q"}}
 			old := dial(t, from.urls[0])
 			old.exchange("orders", "topic", nil)
@@ -224,6 +225,7 @@ func TestTheMoverMindsAnOverflowThatOnlyTheTargetHas(t *testing.T) {
 func TestTheMoverStopsOnceItsLostConsumersHaveUsedHalfOfTheDeliveryLimit(t *testing.T) {
 	t.Parallel()
 	from, to := startCountingDrover(t), startLoneDrover(t)
+	from.catchLastAttempts(t)
 	old := dial(t, from.urls[0])
 	old.exchange("orders", "topic", nil)
 	old.queue("q", table{"x-delivery-limit": 4})

@@ -78,6 +78,7 @@ func TestRabbitMQ4ClassicQueuesOfAnotherNodeMoveOnce(t *testing.T) {
 func TestRabbitMQ4KeepsQuorumQueuesThatExpireWhileTheMoverFollows(t *testing.T) {
 	t.Parallel()
 	from, to := startRabbitMQ4(t, 3), startLoneDrover(t)
+	from.catchLastAttempts(t)
 	args := table{"x-expires": int32(15_000), "x-delivery-limit": int32(0), "x-max-length": int32(2)}
 	old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
 	const empty, waiting = "empty / ü+%", "waiting"
@@ -297,6 +298,7 @@ func TestRabbitMQ4IsFollowedOverTLS(t *testing.T) {
 func TestRabbitMQ4GuardOfTheOrderCostsNoLastAttempt(t *testing.T) {
 	t.Parallel()
 	from, to := startCountingDrover(t), startRabbitMQ4(t, 1).side
+	from.catchLastAttempts(t)
 	old := dial(t, from.urls[0])
 	old.queue("q", table{"x-delivery-limit": 0})
 	old.sendMessage("", "q", amqp.Publishing{Priority: 9, Body: []byte("urgent")})
@@ -327,6 +329,7 @@ func TestRabbitMQ4QueueThatWasJustEmptiedIsNotCalledFull(t *testing.T) {
 func TestRabbitMQ4BacklogThatCannotFitIsNotTakenUnderADeliveryLimitOfZero(t *testing.T) {
 	t.Parallel()
 	from, to := startRabbitMQ4(t, 1).side, startLoneDrover(t)
+	from.catchLastAttempts(t)
 	to.api.do(t, "PUT /api/policies/%2F/small", `{"pattern": "^q$", "definition": {"max-length-bytes": 2}}`, nil)
 	old := dial(t, from.urls[0])
 	old.queue("q", table{"x-queue-type": "quorum", "x-delivery-limit": 0})
@@ -346,8 +349,14 @@ func TestRabbitMQ4BacklogThatCannotFitIsNotTakenUnderADeliveryLimitOfZero(t *tes
 func TestRabbitMQ4GuardOfTheOrderCostsNoLastAttemptBehindItsBatch(t *testing.T) {
 	t.Parallel()
 	from, to := startCountingDrover(t), startRabbitMQ4(t, 1).side
+	from.catchLastAttempts(t)
 	messages := wornBehindFresh(t, from.urls[0], 9)
 	wantEqual(t, "messages at the target", startMover(t, from, to, riskLast).finish(t, 3).of("q").AtTarget, messages) // RabbitMQ refuses the hash of a password.
+}
+
+func TestRabbitMQ4LosesNoLastAttemptToAKilledMover(t *testing.T) {
+	t.Parallel()
+	killedMoverLosesNothing(t, startRabbitMQ4(t, 1).side)
 }
 
 func TestRabbitMQ4LastAckOfAFailedMoveAdmitsNoDelivery(t *testing.T) {

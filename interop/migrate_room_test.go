@@ -96,6 +96,7 @@ func TestASmallMessageDoesNotPassALargeOneThatAFullQueueHasRefused(t *testing.T)
 func TestAFullTargetDoesNotWearOutTheMessagesThatWaitForIt(t *testing.T) {
 	t.Parallel()
 	from, to := startCountingDrover(t), startLoneDrover(t)
+	from.catchLastAttempts(t)
 	old, moved := dial(t, from.urls[0]), dial(t, to.urls[0])
 	to.api.do(t, "PUT /api/policies/%2F/small", `{"pattern": "^q$", "definition": {"max-length-bytes": 3}}`, nil)
 	for _, c := range []client{old, moved} {

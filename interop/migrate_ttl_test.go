@@ -37,7 +37,7 @@ func TestNoMessageIsRefusedForATTLAtTheCostOfAnAttempt(t *testing.T) {
 	old.bound("dead", "amq.direct", "other", nil)
 	old.queue("q", table{"x-delivery-limit": 0})
 	old.send("", "q", "a", "b")
-	from.api.do(t, "PUT /api/policies/%2F/ttl", `{"pattern": "^q$", "definition": {"message-ttl": 86400000, "dead-letter-exchange": "amq.direct"}}`, nil)
+	from.api.do(t, "PUT /api/policies/%2F/ttl", `{"pattern": "^q$", "definition": {"message-ttl": 86400000, "dead-letter-exchange": "amq.direct", "dead-letter-routing-key": "other"}}`, nil)
 	startMover(t, from, to, "--allow-last-attempts").finish(t, 0)
 	dial(t, to.urls[0]).expect("q", "a", "b")
 }

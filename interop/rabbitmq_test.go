@@ -55,6 +55,7 @@ func TestMigrateFromRabbitMQAndBack(t *testing.T) {
 func TestRabbitMQ3IsNotFollowedIfAQueueCannotBeKept(t *testing.T) {
 	t.Parallel()
 	from, to := startRabbitMQ(t), startLoneDrover(t)
+	from.catchLastAttempts(t)
 	old := dial(t, from.urls[0])
 	old.queue("brief", table{"x-expires": int32(600_000), "x-delivery-limit": int32(0)})
 	old.send("", "brief", "m")

@@ -9,7 +9,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [delete-on-full-disks-drops-letters](delete-on-full-disks-drops-letters.md) | A plain delete drops the `at-least-once` letters that have filled the disks |
 | [stalled-devices-hold-up-a-sound-one](stalled-devices-hold-up-a-sound-one.md) | Devices that stall in their retained messages hold up all messages of a sound one |
 | [removed-node-of-an-old-release-keeps-its-messages](removed-node-of-an-old-release-keeps-its-messages.md) | A removed node that returns with an older release never erases its messages |
-| [killed-mover-drops-a-last-attempt](killed-mover-drops-a-last-attempt.md) | With `--allow-last-attempts`, a mover that is killed makes the source drop the messages on their last attempt |
 | [lagging-follower-cannot-catch-up-on-full-disks](lagging-follower-cannot-catch-up-on-full-disks.md) | A follower that lagged while all disks filled up may have no room to catch up |
 | [publish-follows-its-will](publish-follows-its-will.md) | A device's publish can follow its will, if its node is cut off |
 | [mqtt-repeats-after-a-failure](mqtt-repeats-after-a-failure.md) | After a failure, an MQTT publish with QoS 2 comes twice, and a will can follow a DISCONNECT or come again |
@@ -65,6 +64,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 |---|---|
 | [auto-delete-exchange-outlives-its-queue](auto-delete-exchange-outlives-its-queue.md) | An auto-delete exchange can outlive its last queue |
 | [deleted-administrator-can-waive](deleted-administrator-can-waive.md) | A deleted administrator can run `proceed-without` at a node that missed the deletion |
+| [killed-mover-drops-a-last-attempt](killed-mover-drops-a-last-attempt.md) | With `--allow-last-attempts`, a mover that was killed made the source drop the messages on their last attempt |
 | [close-refuses-a-result-and-counts-its-ack](close-refuses-a-result-and-counts-its-ack.md) | An orderly close in a full vhost refused a worker's result, and counted its ack |
 | [voter-deposes-a-slow-winner](voter-deposes-a-slow-winner.md) | A voter deposed the slow candidate that it had just elected |
 | [stored-result-undoes-its-ack](stored-result-undoes-its-ack.md) | A result that one full queue took and another dead-lettered still undid its ack |

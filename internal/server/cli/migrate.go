@@ -65,8 +65,8 @@ docs/runbooks/move-from-rabbitmq.md says when to move the clients.`,
 	// It is off because the order can change. Turn it on if the queues that the dry run names do not need theirs. See journal/bugs/migrate-reorders-by-priority.md.
 	f.BoolVar(&m.AllowReordering, "allow-reordering", false, "move messages even if the target's priorities would put them in another order")
 	// This gains the move of a queue whose delivery limit cannot be lifted. It is off because each failure of the mover then costs a window of messages
-	// an attempt, which may be their last. Turn it on if the limit is an argument, and that risk is acceptable. See journal/migrate-does-no-harm.md.
-	f.BoolVar(&m.AllowLastAttempts, "allow-last-attempts", false, "move a queue whose delivery limit could drop messages if this command fails")
+	// an attempt, which may be their last. Turn it on if the limit is an argument, and those may go to the dead-letter queue. See journal/migrate-does-no-harm.md.
+	f.BoolVar(&m.AllowLastAttempts, "allow-last-attempts", false, "move a queue whose delivery limit could dead-letter messages if this command fails")
 	// This gains the move into a queue of RabbitMQ whose overflow cannot be changed. It is off because the mover's count misses what others publish.
 	// Turn it on if nobody publishes to those queues at the target. See journal/tools-mark-what-they-bring.md.
 	f.BoolVar(&m.AllowEviction, "allow-eviction", false, "move into a queue of RabbitMQ that drops its oldest messages at its max-length")
@@ -193,7 +193,7 @@ func totalsOf(r migrate.Report) (t migrationTotals) {
 			t.failed++
 		}
 		if a.KeptFor != "" {
-			t.kept += fmt.Sprintf("\n  Queue %q of vhost %q has a message that may be on its last delivery attempt, and is then lost if this command is killed. It waits, since %s.", a.Name, a.VHost, a.KeptFor)
+			t.kept += fmt.Sprintf("\n  Queue %q of vhost %q has a message that may be on its last delivery attempt, and is then dead-lettered if this command is killed. It waits, since %s.", a.Name, a.VHost, a.KeptFor)
 		}
 	}
 	return t

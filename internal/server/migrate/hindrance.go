@@ -76,7 +76,9 @@ func (j *Job) hindranceOf(q *queue) error {
 			wayOut = "Upgrade the source and finalize that, or lift the limit there"
 		}
 		return hindrance(fmt.Sprintf("the source counts the mover's deliveries against a delivery limit of %d, so a failure of the mover could drop or dead-letter messages. "+
-			"%s. A limit in an argument cannot be lifted: consume the queue at the source, or accept the risk with --allow-last-attempts", q.deliveryLimit, wayOut))
+			"%s. A limit in an argument cannot be lifted: consume the queue at the source, or give it a dead-letter queue there, and this command --allow-last-attempts", q.deliveryLimit, wayOut))
+	case q.deliveryLimit != unlimited && !q.isCaught:
+		return errUncaught
 	case q.drops.losesLetters:
 		return errLosesLetters
 	case q.drops.evictsByBytes, q.drops.evicts && !j.AllowEviction:
@@ -111,8 +113,10 @@ func (p product) deliveryLimit(l listed) int64 {
 	return least(append(l.values("delivery-limit"), l.DeliveryLimit))
 }
 
-// setDeliveryLimit lets lost consumers use up half of a message's attempts.
-func (q *queue) setDeliveryLimit(limit int64) {
+// noteDeliveryLimit lets lost consumers use up half of a message's attempts.
+func (j *Job) noteDeliveryLimit(q *queue, l listed) {
+	limit := j.fromProduct.deliveryLimit(l)
+	q.isCaught = j.catchers.catch(l)
 	q.deliveryLimit, q.dropsReturns, q.isFragile = limit, limit == 0, limit < fewAttempts
 	q.lossesMax = int(min(lossesMax, max(limit/2, 1)))
 }
@@ -121,7 +125,7 @@ func (q *queue) setDeliveryLimit(limit int64) {
 func (j *Job) rereadHindrances(ctx context.Context, q *queue) {
 	if q.countsDeliveries {
 		if l, isKnown := reread(ctx, j.From, j.fromProduct, q); isKnown {
-			q.setDeliveryLimit(j.fromProduct.deliveryLimit(l))
+			j.noteDeliveryLimit(q, l)
 		}
 	}
 	if j.toProduct.isDrover {

@@ -9,7 +9,7 @@ import (
 	"github.com/rabbitmq/amqp091-go"
 )
 
-// The source drops a message that is given back on its last delivery attempt. So the mover keeps such a
+// The source dead-letters a message that is given back on its last delivery attempt. So the mover keeps such a
 // message until the target has it, even if it is interrupted. See journal/bugs/migrate-spends-the-last-attempt.md.
 
 // A kept message is offered less often if each offer sends a large body in vain, or makes a dead letter.

@@ -39,7 +39,8 @@ type Config struct {
 	Follow bool
 	// AllowReordering moves messages that the target may deliver in another order, because of their priorities.
 	AllowReordering bool
-	// AllowLastAttempts moves the queues that have a delivery limit, at a source that counts the mover's deliveries as attempts.
+	// AllowLastAttempts moves the queues that have a delivery limit, at a source that counts the mover's deliveries as attempts,
+	// if they have a dead-letter route there.
 	AllowLastAttempts bool
 	// AllowEviction moves messages into queues of RabbitMQ that drop their oldest at a length limit.
 	AllowEviction bool
@@ -117,6 +118,8 @@ type queue struct {
 	window int
 	// deliveryLimit is the lowest against which the source may count the mover's deliveries, or unlimited.
 	deliveryLimit int64
+	// isCaught says that another queue at the source gets each message that exceeds that limit.
+	isCaught bool
 	// dropsReturns says that its delivery limit is zero.
 	dropsReturns bool
 	// isFragile says that its delivery limit is below fewAttempts.
@@ -199,6 +202,7 @@ type Job struct {
 	existing definitions
 	listed   []listed
 	routes   routes
+	catchers catchers
 	// targetHas has the vhosts of the target after the copy.
 	targetHas map[string]bool
 	// foreignReaders has the queues that a client of another protocol than AMQP consumes, with that protocol.

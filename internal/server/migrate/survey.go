@@ -260,6 +260,7 @@ func (l listed) killsRefused() bool {
 
 func (j *Job) listQueues(context.Context) error {
 	j.routes = routesTo(j.source, j.listed, func(l listed) bool { return j.reasonToSkip(l) == "" })
+	j.catchers = catchersOf(j.source)
 	// An exclusive queue ends with its connection, and no other may even count it.
 	j.listed = slices.DeleteFunc(j.listed, func(l listed) bool { return l.Exclusive })
 	all := j.listed
@@ -279,7 +280,7 @@ func (j *Job) listQueues(context.Context) error {
 		q.mayConvert = converting[l.VHost]
 		q.countsTruly = l.Type == "classic" && !j.fromProduct.isDrover
 		q.countsDeliveries = (l.Type == "quorum" || j.fromProduct.isDrover) && !j.fromProduct.knowsMovers()
-		q.setDeliveryLimit(j.fromProduct.deliveryLimit(l))
+		j.noteDeliveryLimit(q, l)
 		if l.Type == "quorum" && q.expiry > 0 && q.Skipped == "" && !j.fromProduct.isDrover {
 			if q.needsConsumer = j.canConsumeNothing(q); !q.needsConsumer {
 				unkept = append(unkept, l.path())
@@ -317,7 +318,7 @@ func (j *Job) listQueues(context.Context) error {
 	}
 	j.notePriorities(all)
 	j.noteQueues(volatile, "A queue that is not durable has one copy at the target, and can lose what was moved if that node fails")
-	j.noteQueues(limited, "If the mover is killed or a queue fails, what it holds loses a delivery attempt, and can be dropped at the source")
+	j.noteQueues(limited, "If the mover is killed or a queue fails, what it holds loses a delivery attempt, and can be dead-lettered at the source")
 	return j.checkRenewalsFit()
 }
 

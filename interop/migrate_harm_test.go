@@ -181,6 +181,21 @@ func TestASubscribersQueueIsNotDeclaredAtTheTarget(t *testing.T) {
 	wantEqual(t, "the queue that awaits its consumer", to.api.try(t, "GET /api/queues/%2F/awaited", "", nil), 200)
 }
 
+func TestAMoveIsNotDoneWhileAnAutoDeleteQueueHasMessages(t *testing.T) {
+	t.Parallel()
+	autoDeleteQueueKeepsAMoveUndone(t, startLoneDrover(t))
+}
+
+func autoDeleteQueueKeepsAMoveUndone(t *testing.T, from side) {
+	to, old := startLoneDrover(t), dial(t, from.urls[0])
+	must(t, errorOf(old.QueueDeclare("awaited", true, true, false, false, nil)))
+	old.send("", "awaited", "m")
+	wantEqual(t, "the messages that stay", startMover(t, from, to).finish(t, 3).of("awaited").Held, 1)
+	startMover(t, from, to, "--skip", "^/awaited$").finish(t, 0)
+	must(t, errorOf(old.QueuePurge("awaited", false)))
+	startMover(t, from, to).finish(t, 0)
+}
+
 func TestAMoveBetweenDroversKeepsWhatConsumersOverAMQP091DoNotSee(t *testing.T) {
 	t.Parallel()
 	from, to := startLoneDrover(t), startLoneDrover(t)

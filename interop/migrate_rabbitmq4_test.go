@@ -359,6 +359,11 @@ func TestRabbitMQ4LosesNoLastAttemptToAKilledMover(t *testing.T) {
 	killedMoverLosesNothing(t, startRabbitMQ4(t, 1).side)
 }
 
+func TestRabbitMQ4MoveIsNotDoneWhileAnAutoDeleteQueueHasMessages(t *testing.T) {
+	t.Parallel()
+	autoDeleteQueueKeepsAMoveUndone(t, startRabbitMQ4(t, 1).side)
+}
+
 func TestRabbitMQ4LastAckOfAFailedMoveAdmitsNoDelivery(t *testing.T) {
 	t.Parallel()
 	lastAckAdmitsNothing(t, startRabbitMQ4(t, 1).side)

@@ -39,6 +39,18 @@ None of these was built.
 - A worker that announces to a direct exchange without a binding, unsettled and without waiting, fills the quarantine.
 - [A late ack, or a job's second result,](bugs/late-ack-follows-an-unread-rejection.md) is not covered.
 
+## Weighed again
+
+The rule bred four bugs, and then [a fifth](bugs/traded-result-takes-another-route.md). All but one were in the second try, so we asked whether that should go.
+
+| option | code | a worker that ignores outcomes | a sound session that floods a full queue |
+|---|---|---|---|
+| No rule | about 250 lines fewer | loses 90 of 100 jobs in the check's scene | is not touched |
+| The quarantine takes every such result | about 70 fewer, with no second try and no option in the log | loses none, but an operator must move its results | leaves a copy there for each ack, which nobody consumes, until its vhost is full |
+| **The second try** | | loses none, and its results arrive | passes the limit at the rate of its acks, with messages that are consumed |
+
+The counts of lines are estimates. The first option brings a loss back, and the second harms clients that keep every rule. So the rule stays.
+
 ## Tests
 
 `broker/trade_test.go`. The tests in `lostresult_test.go`, which require that no sound session's job is repeated or quarantined, are unchanged.

@@ -64,6 +64,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 |---|---|
 | [auto-delete-exchange-outlives-its-queue](auto-delete-exchange-outlives-its-queue.md) | An auto-delete exchange can outlive its last queue |
 | [deleted-administrator-can-waive](deleted-administrator-can-waive.md) | A deleted administrator can run `proceed-without` at a node that missed the deletion |
+| [traded-result-takes-another-route](traded-result-takes-another-route.md) | A result's second try was lost if it took another route |
+| [migrate-is-done-beside-queues-that-it-cannot-empty](migrate-is-done-beside-queues-that-it-cannot-empty.md) | `migrate` exited with 0 although an auto-delete queue, a stream or a subscription still had messages |
+| [repeated-restore-skips-a-lossy-queue](repeated-restore-skips-a-lossy-queue.md) | Before the finalize, a repeated restore skipped a queue that a lossy one had left empty |
+| [delayed-result-goes-with-its-exchange](delayed-result-goes-with-its-exchange.md) | A commit dropped its job and a delayed result, if the result's auto-delete exchange had been deleted |
 | [killed-mover-drops-a-last-attempt](killed-mover-drops-a-last-attempt.md) | With `--allow-last-attempts`, a mover that was killed made the source drop the messages on their last attempt |
 | [close-refuses-a-result-and-counts-its-ack](close-refuses-a-result-and-counts-its-ack.md) | An orderly close in a full vhost refused a worker's result, and counted its ack |
 | [voter-deposes-a-slow-winner](voter-deposes-a-slow-winner.md) | A voter deposed the slow candidate that it had just elected |

@@ -24,5 +24,5 @@ An ack that overtakes the outcome now has one result stored in exchange: see [th
 - A job's further results, and a result that some of its queues have saved.
 - A result that is invalid, or is for a missing exchange.
 - A result without a route at a fanout, topic or headers exchange, which looks like an event without a subscriber.
-- A second try that takes another route, as at an `x-local-random` exchange, to a queue with `reject-publish-dlx`. That refuses it in the belief that it has the letter. An independent check lost 13 to 18 of 60 jobs so, against 31 before the exchange of results. So it is if that queue's dead-letter exchange has no route. The first refusal should say whether it made a letter.
+- A result that a queue with `reject-publish-dlx` refuses, if that queue's dead-letter exchange has no route.
 - A burst of large results, whose acks the node itself reads over 50 ms late.

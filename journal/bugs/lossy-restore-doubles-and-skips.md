@@ -24,4 +24,4 @@ Such a restore reads the backup twice. To get the mended messages one must start
 
 ## Attack
 
-An independent check lost all the messages of some small queues. They got no receipt, so the record called them filled, and a repeat exited with 0 without them. The record now has a stage for a queue that was passed over, and a repeat fills it: `TestARepeatFillsAQueueThatALossyRestoreLeftEmpty`. Before cluster version 7 that stage is lost for a queue that can expire.
+An independent check lost all the messages of some small queues. They got no receipt, so the record called them filled, and a repeat exited with 0 without them. The record now has a stage for a queue that was passed over, and a repeat fills it: `TestARepeatFillsAQueueThatALossyRestoreLeftEmpty`. Before cluster version 7 that stage is lost for a queue that can expire, so [the receipts count too](repeated-restore-skips-a-lossy-queue.md).

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
+	"github.com/drover-mq/drover/internal/amqp/routing"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/test/known"
 )
@@ -112,6 +113,34 @@ func TestAResultThatHasBecomeADeadLetterIsNotStoredToo(t *testing.T) {
 	w.wantConfirms("-")
 	w.r.wantQueue("narrow", "old")
 	w.r.wantQueue("results", "result")
+}
+
+func TestASecondTryIsStoredByAQueueThatHasNotRefusedTheFirst(t *testing.T) {
+	w := newJobSession(t, sender{}, nil)
+	admin, args := w.r.connect(0), deadLetterTo("results", 0)
+	args["x-max-length"], args["x-overflow"] = 1, "reject-publish-dlx"
+	admin.fill("narrow", args, "old")
+	admin.ok(admin.exchange(ExchangeDeclare{Name: "any", Type: routing.LocalRandom}))
+	for _, name := range []string{"narrow", "full"} {
+		admin.ok(admin.bind(Binding{Source: "any", Destination: name}))
+	}
+	const jobs = 30
+	for job := range jobs {
+		if job >= 3 {
+			admin.send("", "jobs", "more")
+			w.jobs.SetCredit(1)
+			w.r.settle()
+		}
+		w.transfer("any", "")
+		w.Settle(uint64(job+1), false, Ack)
+		w.r.settle()
+		if kept := len(w.r.take("full")) + len(w.r.take("results")) + w.r.ready("narrow") - 1; kept == 0 {
+			t.Fatalf("job %d is gone, and so is its result", job)
+		}
+		for w.r.ready("narrow") > 1 {
+			admin.mustGet("narrow", true)
+		}
+	}
 }
 
 func TestAJobComesAgainIfItsResultFindsNoRoomBeforeItsWorkerLeaves(t *testing.T) {

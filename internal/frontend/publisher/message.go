@@ -31,6 +31,8 @@ type Message struct {
 	FailedOnlyAtLimits bool
 	// IsAddressed says that it is neither a broadcast nor for a queue that a server has named, as replies are. It is set only with LastJob.
 	IsAddressed bool
+	// routeSum stands for the queues to which it was last routed. It too is set only with LastJob.
+	routeSum uint64
 	// InPlaceOf is set if it stands in the quarantine for a message that had no route.
 	InPlaceOf *Message
 	// WasRefused says that its client has been told of an error in its route.
@@ -144,6 +146,19 @@ func (msg *Message) markAddressed(entrance *feed.Route) {
 	} else {
 		msg.IsAddressed = !routing.Broadcasts(router.TableOf(entrance).Table)
 	}
+}
+
+// noteQueues follows the routing of a possible result. A queue takes queue.InExchange to mean that it has had the first try, so another route ends that.
+func (msg *Message) noteQueues(queues []routing.Target) {
+	const prime = 1099511628211
+	var sum uint64
+	for _, t := range queues {
+		sum = sum*prime + uint64(t.Group)
+	}
+	if sum != msg.routeSum {
+		msg.Terms.Options &^= queue.InExchange
+	}
+	msg.routeSum = sum
 }
 
 // A Round is some messages of a serial session, and the settlements that follow them until its next message.

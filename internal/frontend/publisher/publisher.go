@@ -346,6 +346,9 @@ func (pb *Publisher) dispatch(p *flight) bool {
 	}
 	p.failed = p.failed || pb.router.Met.Forbid(&route.Route)
 	p.hasFallback, p.wasByName = route.HasFallback, p.wasByName || route.ByName
+	if p.LastJob != 0 {
+		p.noteQueues(route.Queues)
+	}
 	only := len(route.Queues) == 1 && !route.ByName
 	for _, t := range queues {
 		form.SetStake(&p.Terms, form.StakeOf(&route.Route, p.Mandatory, route.IsDisplacing(t)))

@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -85,6 +86,9 @@ func (s *scout) stop() {
 func (s *scout) noteSubscribers(msg *publisher.Message, x *feed.Route, route *routing.Route) {
 	if s.router.WantsLease() || !x.Exchange.AutoDelete || router.TableOf(x).HasAlternate || route.ByName {
 		return
+	}
+	if slices.ContainsFunc(route.Queues, func(t routing.Target) bool { return strings.HasPrefix(t.Name, meta.DelayQueuePrefix) }) {
+		return // Nobody knows yet which queues will get it.
 	}
 	msg.MayOutliveExchange = true
 	if s.subscribers == nil {

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/frontend/courier"
 	"github.com/drover-mq/drover/internal/queue"
 )
@@ -168,6 +169,25 @@ func TestARepeatFillsAQueueThatALossyRestoreLeftEmpty(t *testing.T) {
 				t.Fatalf("once the backup is mended the queue has %v, and the gaps are %v", q.labels(), gaps)
 			}
 		}
+	}
+}
+
+// The record of a queue that can expire then calls it filled.
+func TestBeforeTheFinalizeARepeatNamesAQueueThatALossyRestoreLeftEmpty(t *testing.T) {
+	r := newRig(t)
+	r.metadata.Upgrade.Active = version.Sixth
+	q := r.declare("q", queue.Settings{Expires: time.Hour})
+	want := q.fill("m", 2)
+	s := r.take()
+	q.do(queue.Command{Verb: queue.Purge})
+	mend := r.spoil(s, want...)
+	r.restore(s, RestoreOptions{AcceptLoss: true})
+	mend()
+	if gaps := r.restore(s, RestoreOptions{}).Gaps; len(gaps) != 1 {
+		t.Fatalf("the queue has %v, and the gaps are %v", q.labels(), gaps)
+	}
+	if r.restore(s, RestoreOptions{Again: true}); !slices.Equal(q.labels(), want) {
+		t.Errorf("after a new start the queue has %v", q.labels())
 	}
 }
 

@@ -85,8 +85,8 @@ func (r *restoring) plan(t *target, past pastFill, resumed *meta.RestoreRun) {
 		t.startOver()
 	case lossy && !r.AcceptLoss:
 		r.passOver(t, "it was restored with --accept-loss before. Add that to go on, or --again to start over")
-	case isFilled && !lossy && !past.Holds && isSameQueue && t.isRecovered && t.had() < t.saved.Messages:
-		r.passOver(t, "it has had this backup, but may have lost those messages in a recovery. Add --again to restore them all")
+	case isFilled && !lossy && !past.Holds && isSameQueue && t.had() < t.saved.Messages:
+		r.passOver(t, "it has had this backup, but may have lost those messages in a recovery, or to --accept-loss. Add --again to restore them all")
 	case isFilled && !lossy && !past.Holds:
 		t.isSettled = true
 		r.earlier.Add(int64(t.saved.Messages))

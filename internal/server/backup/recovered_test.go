@@ -29,7 +29,6 @@ func TestAQueueThatWasRecreatedEmptyDoesNotCountAsRestored(t *testing.T) {
 	r := newRig(t)
 	s, first, _ := r.twoQueues(queue.Settings{})
 	r.restore(s, RestoreOptions{})
-	first.isRecovered = true
 	r.want(len(r.restore(s, RestoreOptions{}).Gaps), "0") // A survivor has kept its receipts.
 
 	first.state, first.log, first.sent = queue.Queue{}, nil, 0

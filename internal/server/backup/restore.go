@@ -16,7 +16,6 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/queuehost"
-	"github.com/drover-mq/drover/internal/raft/member"
 )
 
 // Occupied says what to do with a queue that has messages already.
@@ -118,8 +117,6 @@ type target struct {
 	hasLoss bool
 	// isStillClosed says that it stands in for a closed queue which the cluster still has.
 	isStillClosed bool
-	// isRecovered says that it has lost entries at some time.
-	isRecovered bool
 	// hasSettings is false while only the definitions have them, as for a queue that was never used. A hold brings them.
 	hasSettings bool
 
@@ -289,7 +286,7 @@ func (r *restoring) note(t *target, s snapshot) {
 	t.hasSettings = hasSettings
 	t.messages, t.limits, t.order, t.outlet = countOf(s.state), limitsOf(s.state), settings.Order, outletOf(t.name.VHost, settings)
 	t.unixMillis = s.given.UnixMillis - max(s.given.NowMillis-s.state.StillSinceMillis(), 0)
-	t.stats, t.isRecovered = s.state.Stats(), member.Era(s.given.Term) > 0
+	t.stats = s.state.Stats()
 	for part := range t.receipts {
 		t.receipts[part] = s.state.Inbox().Receipt(r.sourceOf(t, queue.Part(part)))
 	}

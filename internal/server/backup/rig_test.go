@@ -61,8 +61,6 @@ type machine struct {
 	frozen map[uint64][]byte
 	// keepsLog has it free no entry.
 	keepsLog bool
-	// isRecovered gives it a term of a later era.
-	isRecovered bool
 	// standIn is its group in the metadata.
 	standIn ident.Group
 	// isDeleted takes it out of the cluster. end is what its holder has seen of that, if anything.
@@ -203,11 +201,7 @@ func (c *cluster) Ask(_ context.Context, q Question) (a queuehost.BackupAnswer, 
 		if delete(m.frozen, q.Frozen); m.isDeleted && !q.Marks {
 			state = nil
 		}
-		term := uint64(1)
-		if m.isRecovered {
-			term <<= 60
-		}
-		a.Snapshots = append(a.Snapshots, queuehost.BackupSnapshot{State: state, Term: term})
+		a.Snapshots = append(a.Snapshots, queuehost.BackupSnapshot{State: state, Term: 1})
 	}
 	for _, r := range q.Reads {
 		data := c.queues[r.Group-1].read(r.Piece)

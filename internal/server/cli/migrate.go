@@ -39,7 +39,8 @@ header ` + migrate.RepeatHeader + `.
 
 It exits with 3 if a definition was refused or has changed at the source meanwhile, or if the source
 still has messages or consumers. That includes messages in a skipped queue that can dead-letter into
-a moved one. It also does for what it cannot move or see: MQTT's sessions at RabbitMQ, retained messages
+a moved one, and in an auto-delete queue, a stream or a subscription, which it cannot empty.
+It also does for what it cannot move or see: MQTT's sessions at RabbitMQ, retained messages
 from or to RabbitMQ, and messages in RabbitMQ's delayed exchanges. The report says what to give to --skip to accept that.
 A dry run exits with 3 if a queue cannot be moved, even one that is empty now.
 
@@ -158,7 +159,7 @@ func pattern(flag, text string) (*regexp.Regexp, error) {
 // migrationTotals sums the accounts of the queues that are not skipped.
 type migrationTotals struct {
 	queues, pending, consumed, failed int
-	moved, repeats, left, feeding     int
+	moved, repeats, left, staying     int
 	bytes                             int64
 	// kept tells of the queues that the mover cannot leave yet, and of definitions that the target lacks.
 	kept string
@@ -178,7 +179,7 @@ func totalsOf(r migrate.Report) (t migrationTotals) {
 	for _, a := range r.Queues {
 		if a.Skipped != "" {
 			if a.Pending() {
-				t.feeding++
+				t.staying++
 			}
 			continue
 		}
@@ -272,9 +273,9 @@ func (o *operator) concludeMigration(r migrate.Report, took time.Duration, failu
 		return exitf(exitRefused, "the source's definitions have changed during this run. Run this again before you move any more clients")
 	case t.pending > 0:
 		return exitf(exitRefused, "the source still has messages or consumers in %s, as it will until its clients have moved. Move them, and run this again", count(t.pending, "queue", "queues"))
-	case t.feeding > 0:
-		return exitf(exitRefused, "the source still has messages in %s that can pass them on to a moved queue. Run this again once they have left, or move them too",
-			count(t.feeding, "skipped queue", "skipped queues"))
+	case t.staying > 0:
+		return exitf(exitRefused, "the source still has messages in %s. Run this again once they have left, or see the report's remarks",
+			count(t.staying, "skipped queue", "skipped queues"))
 	case len(r.LeftBehind) > 0:
 		return exitf(exitRefused, "the move leaves behind %s", printable(r.LeftBehind[0]))
 	case len(r.Refused) > 0:
@@ -316,6 +317,8 @@ func remark(a migrate.Account) string {
 		return "skipped: " + a.Skipped + ". It can pass messages on to a moved queue, and the source's API does not count them"
 	case a.Feeds:
 		return "skipped: " + a.Skipped + ". It can pass messages on to a moved queue, so the move is not done until it is empty"
+	case a.Stays:
+		return "skipped: " + a.Skipped + ". Consume it at the source, or give it to --skip to leave its messages there"
 	case a.Skipped != "":
 		return "skipped: " + a.Skipped
 	case a.Consumers > 0:

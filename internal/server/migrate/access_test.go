@@ -149,7 +149,8 @@ func TestAQueueWhoseNodeWasAwayIsTriedAgain(t *testing.T) {
 func TestAQueueThatWasDeclaredDuringTheRunIsReported(t *testing.T) {
 	for late, isPending := range map[string]bool{
 		`"messages": 100`: true, `"messages": 0, "consumers": 1`: true, `"type": "quorum"`: true, `"messages": 0`: false,
-		`"messages": 1, "exclusive": true`: false, `"messages": 1, "auto_delete": true`: false, `"messages": 1, "type": "stream"`: false,
+		`"messages": 1, "exclusive": true`: false, `"messages": 1, "auto_delete": true`: true, `"messages": 1, "type": "stream"`: true,
+		`"messages": 0, "consumers": 1, "auto_delete": true`: false,
 	} {
 		for _, known := range [][]*queue{nil, {{Account: Account{Name: "known"}}}} {
 			synctest.Test(t, func(t *testing.T) {

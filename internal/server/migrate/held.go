@@ -53,7 +53,7 @@ func (j *Job) countHeldOnce(ctx context.Context) error {
 	if slices.ContainsFunc(accounts, Account.Pending) || j.holdsNothingNow(ctx) {
 		return nil
 	}
-	if slices.ContainsFunc(accounts, func(a Account) bool { return a.Skipped == "" }) {
+	if slices.ContainsFunc(accounts, func(a Account) bool { return a.Skipped == "" || a.Stays }) {
 		sleep(ctx, j.fromProduct.figuresAge())
 	}
 	for end := time.Now().Add(heldPatience); ; sleep(ctx, time.Second) {
@@ -149,7 +149,8 @@ func (j *Job) holdsNothingNow(ctx context.Context) bool {
 		awaited[q.key()] = true
 	}
 	for _, f := range all {
-		if l := f.listed(); j.reasonToSkip(l) != "" && !j.routes.leadsOn(l) {
+		a := j.accountOf(f.listed())
+		if isEmpty := f.Type == "classic" && f.Messages != nil && f.held() == 0; !a.counts() || a.Stays && !a.Feeds && isEmpty {
 			continue
 		}
 		if !awaited[[2]string{f.VHost, f.Name}] || f.Type != "classic" || f.Messages == nil || f.held() > 0 {
@@ -176,7 +177,7 @@ func (j *Job) noteHeld(all []figures) {
 			if f.Messages != nil && q.counts() {
 				q.Held = f.held()
 			}
-			if q.Feeds {
+			if q.Feeds || q.Stays {
 				q.Left = q.Held
 			}
 		}
@@ -206,8 +207,8 @@ func (f figures) held() int { return max(*f.Messages, f.Ready+f.Unacked+f.Letter
 
 // noteLate gives an account to a queue that is closed, is exclusive, or was declared during the run, if the next run has something to do there.
 func (j *Job) noteLate(f figures, l listed) {
-	a := Account{VHost: f.VHost, Name: f.Name, Consumers: f.Consumers, Uncounted: f.Messages == nil, Skipped: j.reasonToSkip(l)}
-	a.Feeds = a.Skipped != "" && j.routes.leadsOn(l)
+	a := j.accountOf(l)
+	a.Name, a.Consumers, a.Uncounted = f.Name, f.Consumers, f.Messages == nil
 	if !a.Uncounted {
 		a.Held = f.held()
 	}

@@ -99,18 +99,20 @@ type Account struct {
 	Error   string `json:"error,omitempty"`
 	// Feeds says that it is skipped, and can pass messages on to a queue that is not. Held then counts all of its messages.
 	Feeds bool `json:"feeds,omitempty"`
+	// Stays says that the mover cannot empty it, and that the operator has not left it out. Held then counts all of its messages too.
+	Stays bool `json:"stays,omitempty"`
 }
 
 // Pending reports whether the source may still hold messages that should move.
 func (a Account) Pending() bool {
 	if a.Skipped != "" {
-		return a.Feeds && (a.Held > 0 || a.Uncounted)
+		return a.counts() && (a.Held > 0 || a.Uncounted)
 	}
 	return a.Left > 0 || a.Consumers > 0 || a.Held > 0 || a.Uncounted || a.Error != ""
 }
 
 // counts reports whether the queue's messages decide if the move is done.
-func (a Account) counts() bool { return a.Skipped == "" || a.Feeds }
+func (a Account) counts() bool { return a.Skipped == "" || a.Feeds || a.Stays }
 
 // queue is one of the source's. Only the worker that has it writes its account, under Job.mu.
 type queue struct {

@@ -272,8 +272,7 @@ func (j *Job) listQueues(context.Context) error {
 		namesakes[[2]string{l.VHost, l.Name}]++
 	}
 	for _, l := range all {
-		q := &queue{Account: Account{VHost: l.VHost, Name: l.Name, Left: l.Messages, Skipped: j.reasonToSkip(l)}, window: l.window(j.Window)}
-		q.Feeds = q.Skipped != "" && j.routes.leadsOn(l)
+		q := &queue{Account: j.accountOf(l), window: l.window(j.Window)}
 		q.killsRefused, q.expiry = l.killsRefused(), l.expiry(0)
 		q.sourceRanking, q.isKeyed = j.fromProduct.ranking(l), l.Waiting.OrderedByKey
 		q.isCopied = copied[resource{"queue", l.VHost, l.Name}] != nil
@@ -365,6 +364,16 @@ func (q *queue) apiPath() string {
 }
 
 func (q *queue) key() [2]string { return [2]string{q.VHost, q.Name} }
+
+// accountOf leaves RabbitMQ's sessions of MQTT to listRabbitMQsDevices, and a delayed exchange's queue counts only as a feeder.
+func (j *Job) accountOf(l listed) Account {
+	a := Account{VHost: l.VHost, Name: l.Name, Left: l.Messages, Skipped: j.reasonToSkip(l)}
+	if a.Skipped != "" {
+		a.Feeds = j.routes.leadsOn(l)
+		a.Stays = j.isNamed(l.VHost, l.Name) && !l.Exclusive && j.protocolOf(l) != "MQTT" && !strings.HasPrefix(l.Name, rabbit.DelayQueuePrefix)
+	}
+	return a
+}
 
 func (j *Job) reasonToSkip(l listed) string {
 	switch {

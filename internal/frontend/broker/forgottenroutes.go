@@ -11,7 +11,7 @@ import (
 // So during meta.RerouteWait the quarantine takes what would be confirmed without a route. See journal/bugs/forgotten-bindings-drop-publishes.md.
 
 // mayHaveLostItsRoute is for a message that has reached no queue.
-func (ch *Channel) mayHaveLostItsRoute(msg *publisher.Message) bool {
+func mayHaveLostItsRoute(ch *Channel, msg *publisher.Message) bool {
 	if msg.Mandatory || msg.Unconfirmed || msg.IsAtMostOnce || msg.IsRetained || msg.Committing && ch.publisher.HasCommit() {
 		return false
 	}

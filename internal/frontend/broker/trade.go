@@ -106,16 +106,16 @@ func (ch *Channel) answeredByQueues(msg publisher.Message, f publisher.Fate) {
 		msg.UndoesAcks = f != publisher.Saved && !msg.FailedOnlyAtLimits // A queue that still refuses it has it as a dead letter.
 		ch.answered(msg, ch.trader.fateOfResent(&msg, f))
 	case mayTrade(&msg, f):
-		ch.holdBack().await(msg, f)
-	case f == publisher.Unroutable && ch.mayHaveLostItsRoute(&msg):
-		ch.holdBack().quarantine(msg, "it has no route, and a recovery of the metadata may have forgotten that")
+		holdBack(ch).await(msg, f)
+	case f == publisher.Unroutable && mayHaveLostItsRoute(ch, &msg):
+		holdBack(ch).quarantine(msg, "it has no route, and a recovery of the metadata may have forgotten that")
 	default:
 		ch.answered(msg, f)
 	}
 }
 
 // holdBack counts a message whose answer waits for trader.release.
-func (ch *Channel) holdBack() *trader {
+func holdBack(ch *Channel) *trader {
 	if ch.trader == nil {
 		ch.trader = &trader{ch: ch}
 	}

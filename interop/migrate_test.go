@@ -498,11 +498,10 @@ func testMigrationObstacles(t *testing.T, from, to side) {
 	wantEqual(t, "messages that wait behind a refused one", state.Messages, 2)
 	moved.expect("narrow", append(slices.Repeat([]string{"filler"}, fillers-1), "a", "b", "c")...)
 
-	done := 0
-	if from.drover && !to.drover {
-		done = 3 // RabbitMQ cannot take the password of Drover's administrator.
-	}
-	a := m.finish(t, done)
+	a := m.finish(t, 3)
+	wantEqual(t, "something is refused", len(a.Refused) > 0, from.drover && !to.drover) // RabbitMQ cannot take the password of Drover's administrator.
+	wantEqual(t, "messages that stay unasked", a.of("fleeting").Held, 1)
+	startMover(t, from, to, "--skip", "^/(unwanted|fleeting)$").finish(t, 0)
 	wantEqual(t, "copies of a message with a CC header", a.of("copied").AtTarget+a.of("copy").AtTarget, 2)
 	for _, name := range []string{"unwanted", "fleeting"} {
 		wantEqual(t, name+" is reported", a.of(name).Skipped != "", true)

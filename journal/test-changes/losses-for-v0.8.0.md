@@ -7,3 +7,4 @@
 | `interop`: every other test that gives `--allow-last-attempts` | Its source has a dead-letter route. No check is changed, so a message that is dead-lettered still fails it. | The flag needs that now. |
 | `migrate`: `TestAQueueThatWasDeclaredDuringTheRunIsReported` | An auto-delete queue or a stream with a message is pending. | It required [an exit with 0 beside such messages](../bugs/migrate-is-done-beside-queues-that-it-cannot-empty.md). |
 | `backup`: `TestAQueueThatWasRecreatedEmptyDoesNotCountAsRestored` | Its queue no longer has the term of a recovery. The checks are the same. | [A restore does not ask for that any more.](../bugs/repeated-restore-skips-a-lossy-queue.md) |
+| `interop`: `testMigrationObstacles` | The run exits with 3 for its auto-delete queue. A second run that skips this must exit with 0. | The same exit with 0. |

@@ -251,11 +251,15 @@ func (r *run) fail(ctx context.Context, nodes []*cluster.Node) (struck func()) {
 	}
 }
 
-// ledBy asks nodes which queues they lead. One that does not say excuses none.
+// ledBy asks nodes which queues they lead, and notes which they hold. One that does not say excuses none.
 func (r *run) ledBy(ctx context.Context, nodes []*cluster.Node) (queues []string) {
 	ctx, cancel := context.WithTimeout(ctx, ledByTimeout)
 	defer cancel()
-	down, answers := r.watcher.goal().down, make(chan []history.Replica)
+	type answer struct {
+		node     string
+		replicas []history.Replica
+	}
+	down, answers := r.watcher.goal().down, make(chan answer)
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *cluster.Node) bool { return down[n.Name] })
 	for _, n := range nodes {
 		go func() {
@@ -263,12 +267,13 @@ func (r *run) ledBy(ctx context.Context, nodes []*cluster.Node) (queues []string
 			if err != nil {
 				r.Logf("%s did not say which queues it leads: %v", n.Name, err)
 			}
-			answers <- replicas
+			answers <- answer{n.Name, replicas}
 		}()
 	}
 	for range nodes {
-		for _, replica := range <-answers {
-			if replica.Role == "leader" {
+		a := <-answers
+		for _, replica := range a.replicas {
+			if r.harm.Held[replica.Queue] = append(r.harm.Held[replica.Queue], a.node); replica.Role == "leader" {
 				queues = append(queues, replica.Queue)
 			}
 		}
@@ -423,7 +428,9 @@ func (r *run) awaitDone(ctx context.Context, _ step) error {
 	}
 	g := r.watcher.goal()
 	r.balance(g.inventory)
-	r.harm.After = g.inventory.Queues
+	for _, q := range g.inventory.Queues {
+		r.harm.Held[q.Name] = append(r.harm.Held[q.Name], q.Voters...)
+	}
 	r.figures["moved_copies"] = float64(movedCopies(r.harm.Before, g.inventory.Queues))
 	if g.recoveredAt > 0 {
 		r.figures["done_after_heal_s"] = max(0, g.doneAt-g.recoveredAt).Seconds()

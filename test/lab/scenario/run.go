@@ -78,7 +78,7 @@ func Run(ctx context.Context, s *Scenario, options Options) (*report.Report, err
 	}
 	base.Untimed = options.Drain != nil
 	r := &run{Rig: base, scenario: s, options: options, figures: base.Report.Figures,
-		harm: timeline.Harm{Leaving: map[string]bool{}, Failed: map[string]bool{}, Orphaned: map[string]history.Time{}}}
+		harm: timeline.Harm{Leaving: map[string]bool{}, Failed: map[string]bool{}, Held: map[string][]string{}, Orphaned: map[string]history.Time{}}}
 	seed := cmp.Or(s.Draw, rand.Uint64N(1e6)+1)
 	r.random, r.drawn = rand.New(rand.NewPCG(seed, 0)), map[string]*cluster.Node{}
 	if s.leavesToChance() {

@@ -29,7 +29,7 @@ type Harm struct {
 	Leaving map[string]bool // nodes that were drained or failed
 	Failed  map[string]bool
 	Before  []history.Placement // where the copies were until then
-	After   []history.Placement // where they were in the end, if that is known
+	Held    map[string][]string // by queue, the nodes that were seen to have a copy later
 	// Orphaned says when each queue first lost its leader, if it did.
 	Orphaned map[string]history.Time
 }
@@ -51,16 +51,12 @@ type Builder struct {
 	from, to history.Time
 	harm     Harm
 	before   map[string]history.Placement
-	after    map[string][]string // voters
 	lines    []Timeline
 }
 
 // NewBuilder covers the publishes that were due from one time up to another.
 func NewBuilder(from, to history.Time, harm Harm) *Builder {
-	b := &Builder{from: from, to: to, harm: harm, before: map[string]history.Placement{}, after: map[string][]string{}}
-	for _, q := range harm.After {
-		b.after[q.Name] = q.Voters
-	}
+	b := &Builder{from: from, to: to, harm: harm, before: map[string]history.Placement{}}
 	for _, q := range harm.Before {
 		b.before[q.Name] = q
 	}
@@ -125,7 +121,7 @@ func (b *Builder) stays(node string, opened, at history.Time) bool {
 func (b *Builder) keptMajority(queue string) bool {
 	before, failed := b.before[queue].Voters, 0
 	for node := range b.harm.Failed {
-		if slices.Contains(before, node) || slices.Contains(b.after[queue], node) {
+		if slices.Contains(before, node) || slices.Contains(b.harm.Held[queue], node) {
 			failed++
 		}
 	}

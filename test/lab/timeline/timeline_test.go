@@ -52,7 +52,7 @@ func TestANodeThatAQueueHasMovedToCountsAgainstItsMajority(t *testing.T) {
 	failed := map[string]bool{"a": true, "d": true}
 	harm := Harm{Leaving: failed, Failed: failed, Before: []history.Placement{{Name: "q", Voters: []string{"a", "b", "c"}}}}
 	for target, want := range map[string]int64{"d": 0, "e": 1000} {
-		harm.After = []history.Placement{{Name: "q", Voters: []string{"a", "b", target}}}
+		harm.Held = map[string][]string{"q": {"a", "b", target}}
 		if got := build(steadyQueue(), harm)[Majority].Sum().Confirm.Finite(); got != want {
 			t.Errorf("after a move to %s, %d publishes had a majority", target, got)
 		}

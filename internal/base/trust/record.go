@@ -11,7 +11,7 @@ import (
 
 const recordKey = "trust"
 
-// The addendum has the doubts that have been added in bulk since the record was last written, as when seats wake. So each of
+// The addendum has the doubts that have been added since the record was last written, as when seats wake or copies arrive. So each of
 // those need not write all the others again. It needs version.Sixth.
 const (
 	addendumKey      = "trust/added"

@@ -322,6 +322,56 @@ func TestARestoredDiskThatHasCaughtUpIsNotOldOnAnotherMachine(t *testing.T) {
 	n.expect(queue, Doubted)
 }
 
+// A node on an old disk is sent thousands of copies, while thousands of others end their doubts.
+func TestANewCopyDoesNotWriteAllOtherDoubts(t *testing.T) {
+	const groups = 2000
+	for _, mayBeOutdated := range []bool{false, true} {
+		n, rewrites := newNode(t), 0
+		n.options.MayBeOutdated = mayBeOutdated
+		n.losePromise()
+		n.restart()
+		for g := ident.Group(100); g < 100+3*groups; g += 3 {
+			before := string(n.store.record)
+			n.Created(g, 0)
+			n.Created(g+1, 0)
+			n.Clear(g + 1)
+			n.Created(g+2, n.Boot())
+			if string(n.store.record) != before {
+				rewrites++
+			}
+			if mayBeOutdated && len(n.store.addendum) > 0 {
+				t.Fatal("an older release would miss a doubt")
+			}
+		}
+		if !mayBeOutdated && rewrites > groups/50 {
+			t.Errorf("the record was written %d times", rewrites)
+		}
+		n.begin()
+		for g := ident.Group(100); g < 100+3*groups; g += 3 {
+			n.expect(g, Old)
+			n.expect(g+2, Sound)
+		}
+	}
+}
+
+func TestANewCopyInheritsNothingFromOneThatWasErased(t *testing.T) {
+	for _, isNewMember := range []bool{false, true} {
+		n := newNode(t)
+		n.losePromise()
+		n.restart()
+		n.SetDiverged(queue)
+		n.Clear(queue)
+		if isNewMember {
+			n.Created(queue, n.Boot())
+		} else {
+			n.Created(queue, 0)
+		}
+		if n.begin(); n.Diverged(queue) || (n.Of(queue).Level == Sound) != isNewMember {
+			t.Errorf("diverged %v, level %d", n.Diverged(queue), n.Of(queue).Level)
+		}
+	}
+}
+
 func TestDoubtsThatAreAddedOneByOneAreKeptWithoutWritingAllOthers(t *testing.T) {
 	const groups = 5000
 	n, doubt, rewrites := newNode(t), Doubt{Level: Doubted, Excused: []ident.Node{dead}}, 0

@@ -237,6 +237,9 @@ func (ss *Shelves) considerOffer(o *offered) *Replica {
 	default:
 		b.fresh = seat.Set{}
 	}
+	for i := range o.seats.Minus(o.seats.Minus(table.All())).Minus(b.all()).All() {
+		h.askAgainFor(table.Group(i))
+	}
 	if !b.all().IsEmpty() {
 		return ss.create(o, b).replica
 	}
@@ -470,7 +473,7 @@ func (s *Shelf) sendOffer(f *remote, o *offer, snapshot wal.Snapshot) {
 			s.replica.out.transmitOffer(f, func(b []byte) []byte { return append(snapshot.Append(b), bodies...) }, nil)
 		}
 	}
-	if f.match > 0 {
+	if f.match > 0 && !f.hasForgotten {
 		send(nil)
 	} else {
 		s.loadBodies(send)

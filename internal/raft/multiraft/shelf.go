@@ -43,6 +43,9 @@ type Shelf struct {
 	unfilled      seat.Set
 	unfilledBytes int64
 
+	// seatless are the members whose answers in the present round of questions name no seat: see reviewSeatless.
+	seatless []member.Member
+
 	erased       seat.Set // in this run
 	isDissolving bool
 }

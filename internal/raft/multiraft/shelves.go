@@ -206,18 +206,18 @@ func (ss *Shelves) admit(e envelope, named seat.Set, rest wire.Reader, msg []byt
 	if s.turnAway(e) {
 		return false
 	}
-	if f := r.members.remote(e.from); e.kind == kindMissing && r.lead != nil && f != nil && (f.missing || f.match == 0) {
-		return true // It promises nothing, and is offered the shelf.
+	if e.kind == kindMissing && s.offersTo(e.from) {
+		return true // It promises nothing.
 	}
-	if e.kind == kindMissing && r.lead == nil && r.soft.Lead != uint64(e.from) && r.liveLeader() != 0 {
-		return false // It is a late answer, as from a leaver that has erased the shelf. The leader sees to that member.
+	if (e.kind == kindMissing || e.kind == kindGone) && s.leavesToLeader(e) {
+		return false
 	}
 	if e.kind == kindPoke && !named.Minus(s.aboard).IsEmpty() {
 		r.wakeLeader() // The round tells the sender which seats have left.
 	}
 	leaving := s.aboard.Minus(named)
-	if e.kind == kindAnswer && !leaving.IsEmpty() && r.Config().Removed(e.from) {
-		r.rejoin.hearBlank(e, rest.Fixed())
+	if e.kind == kindAnswer && !leaving.IsEmpty() && (named.IsEmpty() || s.knowsRemoved(e.from)) {
+		s.hearSeatless(e, rest.Fixed())
 		return false
 	}
 	if leaving.Len() <= wakeBurst {
@@ -260,27 +260,6 @@ func (ss *Shelves) admitForSeat(e envelope, rest wire.Reader) bool {
 	}
 	s.WakeSeat(i)
 	return true
-}
-
-// returnWindow is how long after its return a member may take to board the shelves that were formed without it.
-const returnWindow = 30 * time.Second
-
-// putsOff reports whether a message comes from the copy of a member that has just returned, and is about to be offered the shelf.
-// That copy then boards, or else the answer to the offer wakes its seat. Meanwhile the shelf's leader serves the queue.
-func (s *Shelf) putsOff(e envelope) bool {
-	r := s.replica
-	f := r.members.remote(e.from)
-	switch {
-	case f == nil || r.leader == 0 || r.leader == e.node || r.host.mesh.Since(e.node) >= returnWindow:
-		return false
-	case r.lead == nil:
-		r.Poke() // The leader answers if some seats have left.
-		return true
-	case f.missing:
-		r.out.makeOffer(f, offerTravel)
-		return true
-	}
-	return f.match == 0
 }
 
 func isPreVote(in wire.Reader) bool { return raftpb.MessageType(in.Byte()) == raftpb.MsgPreVote }

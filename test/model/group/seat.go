@@ -120,7 +120,7 @@ func (m *ShelfModel) namesSeat(k uint8, n Node) bool {
 func (m *ShelfModel) receive(k uint8, msg message) (reply message) {
 	n, g := msg.to, m.groups[k]
 	lacksSeat := k != 0 && m.seats[n] == k && !msg.namesSeat && m.keeps(NameSeats)
-	if lacksSeat && g.configOf(n).removed.has(msg.from) {
+	if lacksSeat && (g.configOf(n).removed.has(msg.from) || m.hasBeenRemoved(msg.from)) {
 		lacksSeat, msg = false, m.fromRemoved(k, msg)
 	}
 	if lacksSeat && m.keeps(WakeFirst) {
@@ -145,6 +145,12 @@ func (m *ShelfModel) receive(k uint8, msg message) (reply message) {
 	isBlankForSeat := k != 0 && reply.kind == kindAnswer && g.replicas[n].presence == missing && m.queue.replicas[n].presence == missing
 	reply.namesSeat = reply.kind != 0 && m.namesSeat(k, n) || isBlankForSeat
 	return reply
+}
+
+// hasBeenRemoved stands for whatever a shelf may hear of that in the other members' answers.
+func (m *ShelfModel) hasBeenRemoved(n Node) bool {
+	committed := &m.queue.branches[0]
+	return m.queue.configs[committed.configAt(committed.length)].removed.has(n)
 }
 
 // fromRemoved returns what a removed member's message counts as, if it does not name the seat. After each move

@@ -1,0 +1,193 @@
+package multiraft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/drover-mq/drover/internal/base/disk/memdisk"
+	"github.com/drover-mq/drover/internal/base/ident"
+)
+
+func eachReturn(t *testing.T, test func(t *testing.T, seed uint64)) {
+	for seed := range uint64(12) {
+		test(t, seed)
+	}
+}
+
+// returnOn starts a node on an old disk, after it has been down for some time.
+func (h *herd) returnOn(n *testNode, old *memdisk.Disk, downFor time.Duration) {
+	h.cutPower(n)
+	h.RunFor(downFor)
+	n.disk = old
+	clear(h.seen)
+	h.start(n)
+}
+
+// awaitCaughtUp waits until each group's leader has heard that all members have its log.
+func (h *herd) awaitCaughtUp(limit time.Duration) {
+	h.Helper()
+	h.RunFor(10 * time.Millisecond)
+	h.await("all catch up", limit, func() bool {
+		for _, id := range h.groups {
+			g := h.leaderOf(id)
+			if g == nil {
+				return false
+			}
+			for _, f := range g.members.remotes {
+				if !f.caughtUp() || f.missing || f.match < g.LastIndex() {
+					return false
+				}
+			}
+		}
+		return true
+	})
+}
+
+func (h *herd) requireNoWakes(nodes ...*testNode) {
+	h.Helper()
+	for _, n := range nodes {
+		if n.stats.Wakes > 0 {
+			h.Fatalf("%d copies woke on %s", n.stats.Wakes, n.addr)
+		}
+	}
+}
+
+// A copy that is in doubt answers no offer. Its leader must not wait for the answer, which it does for ever longer.
+func TestAnOfferIsFollowedUpAsSoonAsItsCopyHasRejoined(t *testing.T) {
+	for _, hasCopy := range []bool{false, true} {
+		eachReturn(t, func(t *testing.T, seed uint64) {
+			h := newHerd(t, seed, 3, 3)
+			b, c := h.nodes[1], h.nodes[2]
+			h.cutPower(b)
+			h.RunFor(3 * time.Second)
+			if hasCopy {
+				h.commit(20, 1<<10)
+				h.purge()
+				h.commit(20, 1<<10)
+				h.RunFor(3 * time.Second)
+			} else {
+				h.shelve(h.nodes[0])
+				h.RunFor(time.Second)
+			}
+			c.loop.WorkDelay = func() time.Duration { return 300 * time.Millisecond } // Its answers come after the offers.
+			h.start(b)
+			h.awaitCaughtUp(1500 * time.Millisecond)
+			h.agreeAll()
+		})
+	}
+}
+
+func TestADiskFromBeforeAShelfBoardsItAndWakesNoSeatElsewhere(t *testing.T) {
+	for _, hadShelf := range []bool{false, true} {
+		eachReturn(t, func(t *testing.T, seed uint64) {
+			h := newHerd(t, seed, 3, 8)
+			a, b, c := h.nodes[0], h.nodes[1], h.nodes[2]
+			if hadShelf {
+				h.shelve(a)
+				h.run(time.Second)
+			}
+			old := b.disk.Clone()
+			h.must(a.Wake(testGroup).Propose([]byte("the old disk lacks this body")))
+			h.run(3 * time.Second)
+			h.shelve(a)
+			h.run(time.Second)
+			h.requireSeats(24)
+			a.stats, c.stats = Stats{}, Stats{}
+
+			h.returnOn(b, old, time.Duration(seed%3)*time.Second)
+			h.RunFor(time.Second)
+			h.awaitCaughtUp(time.Second)
+			h.requireNoWakes(a, c)
+			h.requireSeats(24)
+			h.agreeAll()
+		})
+	}
+}
+
+func TestALeaderOnADiskFromBeforeItsShelfWakesNoSeatElsewhere(t *testing.T) {
+	eachReturn(t, func(t *testing.T, seed uint64) {
+		h := newHerd(t, seed, 3, 8)
+		old := h.nodes[0].disk.Clone()
+		h.shelve(h.nodes[0])
+		h.run(time.Second)
+		h.returnOn(h.nodes[0], old, 0)
+		h.RunFor(time.Second)
+		h.awaitCaughtUp(time.Second)
+		h.requireNoWakes(h.nodes[1:]...)
+		h.requireSeats(24)
+		h.agreeAll()
+	})
+}
+
+// The leaver has erased the shelf, so its answer names no seat. It may well come first.
+func TestAShelfOnADiskFromBeforeAMoveWakesNoSeat(t *testing.T) {
+	eitherLeaver(t, func(t *testing.T, leaver ident.Replica) {
+		eachReturn(t, func(t *testing.T, seed uint64) {
+			h := newShelvedHerd(t, seed, 4, 8)
+			b := h.nodes[1]
+			old := b.disk.Clone()
+			h.finish(leaver, func() {})
+			h.holders = append(h.holders, h.nodes[3].id())
+			h.run(time.Second)
+			if gone := h.nodes[leaver-1]; seed%2 == 0 { // It then no longer knows which seats it has erased.
+				h.kill(gone)
+				h.start(gone)
+			}
+			h.returnOn(b, old, time.Second)
+			h.RunFor(time.Second)
+			h.awaitCaughtUp(time.Second)
+			h.requireNoWakes(h.nodes...)
+			h.agreeAll()
+		})
+	})
+}
+
+// Its own disk does not name that member, and the pauses between its questions have grown long.
+func TestAnOldDiskAsksAMemberThatItHasMissedAsSoonAsThatReturns(t *testing.T) {
+	eachReturn(t, func(t *testing.T, seed uint64) {
+		h := newHerd(t, seed, 4, 3)
+		b, d := h.nodes[1], h.nodes[3]
+		old := b.disk.Clone()
+		h.finish(3, func() {})
+		h.holders = append(h.holders, d.id())
+		h.run(time.Second)
+		h.kill(d)
+		h.returnOn(b, old, time.Second)
+		h.RunFor(time.Duration(10+seed) * time.Second)
+		if b.group().takesPart() {
+			t.Fatal("the scene is not set: it has not waited")
+		}
+		h.start(d)
+		h.await("it rejoins", time.Second, b.group().takesPart)
+		h.agreeAll()
+	})
+}
+
+// Nobody who answers knows that the leaver was removed, and the only copies of the last entries are down.
+func TestAShelfOnAnOldDiskStillWaitsForTheMembersThatItHasMissed(t *testing.T) {
+	eachReturn(t, func(t *testing.T, seed uint64) {
+		h := newShelvedHerd(t, seed, 4, 3)
+		a, b, d := h.nodes[0], h.nodes[1], h.nodes[3]
+		old := b.disk.Clone()
+		h.finish(3, func() {})
+		h.holders = append(h.holders, d.id())
+		h.run(time.Second)
+		h.kill(a)
+		if seed%2 == 0 {
+			h.kill(d)
+		}
+		h.returnOn(b, old, time.Second)
+		h.RunFor(time.Minute)
+		for _, id := range h.groups {
+			if g, _ := b.runner(id); g.takesPart() {
+				t.Fatalf("group %d has rejoined without its leader", id)
+			}
+		}
+		for _, n := range h.nodes {
+			if n.down {
+				h.start(n)
+			}
+		}
+		h.agreeAll()
+	})
+}

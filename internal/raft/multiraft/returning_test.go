@@ -191,3 +191,14 @@ func TestAShelfOnAnOldDiskStillWaitsForTheMembersThatItHasMissed(t *testing.T) {
 		h.agreeAll()
 	})
 }
+
+// Its answer comes after the leader has told the others what is committed, and no further entry brings it that news.
+func TestASlowFollowerHearsOfTheLastCommit(t *testing.T) {
+	seeds(t, 3, func(c *testCluster) {
+		l, slow := c.leader(), c.nodes[2]
+		c.RunFor(3 * time.Second)
+		slow.loop.WorkDelay = func() time.Duration { return 600 * time.Millisecond }
+		c.commit(1, 10)
+		c.await("it applies the entry", 3*time.Second, func() bool { return slow.group().applied == l.group().applied })
+	})
+}

@@ -432,8 +432,10 @@ func (r *run) awaitDone(ctx context.Context, _ step) error {
 		r.harm.Held[q.Name] = append(r.harm.Held[q.Name], q.Voters...)
 	}
 	r.figures["moved_copies"] = float64(movedCopies(r.harm.Before, g.inventory.Queues))
-	if g.recoveredAt > 0 {
-		r.figures["done_after_heal_s"] = max(0, g.doneAt-g.recoveredAt).Seconds()
+	if g.recoveredAt > r.healTimed {
+		took := max(0, g.doneAt-g.recoveredAt).Seconds()
+		r.figures["done_after_heal_s"], r.healTimed = max(r.figures["done_after_heal_s"], took), g.recoveredAt
+		r.Logf("done %s s after the last fault had ended", report.Number(took))
 	}
 	if g.intendedAt == 0 {
 		return nil

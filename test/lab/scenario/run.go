@@ -52,6 +52,7 @@ type run struct {
 	abort      context.CancelCauseFunc
 
 	harm       timeline.Harm
+	healTimed  history.Time   // the last recovery whose end has been timed
 	failedAt   history.Time   // of the first node to fail
 	before     observe.Status // before the events
 	random     *rand.Rand

@@ -32,6 +32,7 @@ const (
 // answerer serves the nodes' requests.
 type answerer struct {
 	*term
+	vacancies vacancies
 	proposer  *proposer
 	publisher *publisher
 	tracker   *tracker
@@ -120,7 +121,7 @@ func (a *answerer) read(q asked) {
 		if record := a.state.Queues.Lookup(request.Name); record != nil && !record.Delays() {
 			a.answer(q, record)
 		} else {
-			a.refuse(q, meta.NoQueue(request.Name))
+			a.refuse(q, a.noQueue(request.Name))
 		}
 	case protocol.CatchUp:
 		a.publisher.flushCluster()

@@ -13,6 +13,8 @@ import (
 const (
 	// revocationPatience is how long the answer to a revocation waits for the nodes. It is less than a feed waits for an answer.
 	revocationPatience = 8 * time.Second
+	// grantPatience is how long a right that clients in session can use waits for them. Logins ask the metadata instead.
+	grantPatience = 3 * time.Second
 	// A node that may be cut off asks 32 machines, itself perhaps included, and serves on if it hears half of them (package core).
 	// Once it knows of 250 it asks fewer, down to eight. So this many machines together are sure to find out that they are cut off.
 	strandedMax        = 15
@@ -29,6 +31,8 @@ type revoker struct {
 	*term
 	roster  *roster
 	waiters []revocation
+	// grants wait only for the nodes that are up, and do not fail. Each needs all that an earlier one does.
+	grants []revocation
 }
 
 type revocation struct {
@@ -43,6 +47,10 @@ func (rv *revoker) whenKnown(cmd meta.Command, out meta.Outcome, done func(unawa
 	onlyGrants := out.Result.Changed && !out.Result.Revoked
 	failed := out.Err != nil && out.Err.Kind != meta.NotFound
 	continues := len(out.Result.Remaining) > 0 // The command that ends the vhost's deletion waits for all of it.
+	if onlyGrants && rv.state.Access().ConcernsSessions(cmd) {
+		rv.grants = append(rv.grants, revocation{rv.state.Access().Version, rv.loop.Now() + grantPatience, done})
+		return
+	}
 	if !meta.MayRevoke(cmd) || onlyGrants || failed || continues {
 		done(nil, nil)
 		return
@@ -80,6 +88,16 @@ func (rv *revoker) check() {
 	for len(rv.waiters) > 0 && rv.conclude(rv.waiters[0]) {
 		rv.waiters = rv.waiters[1:]
 	}
+	for len(rv.grants) > 0 && (rv.loop.Now() >= rv.grants[0].deadline || !rv.isLacked(rv.grants[0].version)) {
+		granted := rv.grants[0]
+		rv.grants = rv.grants[1:]
+		granted.done(nil, nil)
+	}
+}
+
+// isLacked reports whether some node that is up has yet to get a version of the rights.
+func (rv *revoker) isLacked(version uint64) bool {
+	return len(rv.nodesWhere(func(n *node) bool { return !n.Down && n.accessVersion < version })) > 0
 }
 
 // conclude answers a revocation if it can be answered now.

@@ -135,3 +135,40 @@ func TestADeadRackDoesNotHoldUpARevocation(t *testing.T) {
 	r.world.RunFor(5 * time.Second)
 	r.metaLeader().do(deleteClerk)
 }
+
+func TestAGrantThatOpenSessionsCanUseIsAnsweredOnceEveryNodeKnows(t *testing.T) {
+	all := meta.PutPermission{Permission: meta.Permission{User: "clerk", VHost: "/", Configure: ".*", Write: ".*", Read: ".*"}}
+	limit := meta.PutTopicPermission{Permission: meta.TopicPermission{User: "clerk", VHost: "/", Exchange: "amq.topic", Write: "^$", Read: "^$"}}
+	tagged := func(tag string) meta.PutUser {
+		return meta.PutUser{User: meta.User{Name: "clerk", PasswordHash: "old", Tags: []string{tag}}}
+	}
+	for name, scene := range map[string]struct {
+		before []meta.Command
+		grant  meta.Command
+		waits  bool
+	}{
+		"no more topic permission":          {[]meta.Command{addClerk, all, limit}, meta.DeleteTopicPermissions{User: "clerk", VHost: "/"}, true},
+		"a new tag":                         {[]meta.Command{addClerk}, tagged("impersonator"), true},
+		"an operator's first permission":    {[]meta.Command{tagged("management")}, all, true},
+		"an application's first permission": {[]meta.Command{addClerk}, all, false},
+	} {
+		r := newRig(t, 1, 7, 3)
+		leader, late := r.metaLeader(), r.bystander()
+		for _, cmd := range scene.before {
+			leader.do(cmd)
+		}
+		r.world.RunFor(time.Second)
+		before := late.feed.Cluster().Version
+		late.cut = true
+		r.world.After(300*time.Millisecond, func() { late.cut = false })
+		if leader.do(scene.grant); (late.feed.Cluster().Version > before) != scene.waits {
+			t.Errorf("%s: at the answer, the late node knows of it: %v", name, !scene.waits)
+		}
+	}
+}
+
+func TestAGrantDoesNotFailForADeadNode(t *testing.T) {
+	r := newRig(t, 1, 3, 3)
+	r.bystander().kill()
+	r.metaLeader().do(meta.PutUser{User: meta.User{Name: "clerk", Tags: []string{"monitoring"}}})
+}

@@ -3,6 +3,7 @@ package meta
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/health"
@@ -29,6 +30,8 @@ type Error struct {
 	Text string
 	// Limit is the one that the request exceeded, if that is why.
 	Limit health.Limit `cbor:",omitempty"`
+	// MissingFor is only in the answer to a lookup. For at least so long, the name has had no queue that outlasts its clients.
+	MissingFor time.Duration `cbor:",omitempty"`
 }
 
 func (e *Error) Error() string { return e.Text }
@@ -44,15 +47,23 @@ func (e *Error) Unwrap() error {
 // Errorf makes an Error. It keeps a health.Limit that is wrapped with %w.
 func Errorf(kind ErrorKind, format string, args ...any) *Error {
 	err := fmt.Errorf(format, args...)
-	return &Error{kind, err.Error(), health.LimitOf(err)}
+	return &Error{Kind: kind, Text: err.Error(), Limit: health.LimitOf(err)}
 }
 
-func invalid(err *amqp.Error) *Error { return &Error{Invalid, err.Text, err.Limit} }
+func invalid(err *amqp.Error) *Error { return &Error{Kind: Invalid, Text: err.Text, Limit: err.Limit} }
 
 // KindOf returns the kind of the Error in err, or 0 if there is none.
 func KindOf(err error) ErrorKind {
 	if e, ok := errors.AsType[*Error](err); ok {
 		return e.Kind
+	}
+	return 0
+}
+
+// MissingFor returns that of the Error in err, or 0 if there is none.
+func MissingFor(err error) time.Duration {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.MissingFor
 	}
 	return 0
 }

@@ -30,6 +30,21 @@ func MayRevoke(cmd Command) bool {
 	return false
 }
 
+// ConcernsSessions reports whether a grant, which has been applied, can matter to a client whose login succeeds without it: to an open
+// connection, or to an operator over HTTP. The users and first permissions of applications and devices cannot, and may come by the thousand.
+func (a *Access) ConcernsSessions(cmd Command) bool {
+	switch c := cmd.(type) {
+	case DeleteTopicPermissions:
+		return true
+	case PutUser:
+		return auth.MayImpersonate(c.User.Tags) || auth.RoleOf(c.User.Tags) != auth.None
+	case PutPermission:
+		user, _ := a.User(c.Permission.User)
+		return auth.RoleOf(user.Tags) != auth.None
+	}
+	return false
+}
+
 func (c PutUser) apply(s *State) (Result, *Error) {
 	return s.Audit.audited(c.By, true)(s.rights.putUser(c, s.Upgrade.Active))
 }

@@ -55,19 +55,6 @@ func TestALostPermissionNeverQuarantinesAGoodJob(t *testing.T) {
 	}
 }
 
-func TestSlowMetadataFailsNoCommitForAQueueDeletedLongBefore(t *testing.T) {
-	known.Bug(t, "needless-refusals", "the commit was refused")
-	r := newRig(t)
-	a, janitor := newBiller(r, nil, "1"), r.connect(0)
-	janitor.ok(refusal(janitor.delete("out", false, false)))
-	r.world.RunFor(time.Minute)
-	r.nodes[1].delay = time.Second
-	a.bill("out")
-	if err := a.try(a.TxCommit); err != nil {
-		t.Error("the commit was refused:", err)
-	}
-}
-
 func TestPoisonMessagesDoNotFillTheirVHost(t *testing.T) {
 	known.Bug(t, "quarantine-fills-its-vhost", "the publish is blocked")
 	r := newRig(t)

@@ -33,6 +33,9 @@ import (
 // state. Only consensus is left out: the first node leads every queue, and each
 // node reaches the metadata through a link that a test can slow down or cut.
 type rig struct {
+	// lastFreedAt is when any queue last lost its name.
+	lastFreedAt time.Duration
+
 	uncounted   bool // The metadata knows no queue's counts.
 	refusesEnds bool // It takes every copy for one that was given up.
 
@@ -107,6 +110,9 @@ func (r *rig) apply(cmd meta.Command) (meta.Result, error) {
 	for _, change := range out.Changes.Queues {
 		if change.New != nil {
 			r.place(change.New)
+		}
+		if change.Old != nil && (change.New == nil || change.New.Name != change.Old.Name) {
+			r.lastFreedAt = r.nodes[0].loop.Now()
 		}
 	}
 	for _, n := range r.nodes {
@@ -294,7 +300,9 @@ func (n *node) LookupFresh(vhost, name string, done func(*meta.Queue, error)) {
 		if q := n.r.record(name); q != nil && !q.Delays() {
 			return q, nil
 		}
-		return nil, meta.NoQueue(meta.Name{VHost: vhost, Name: name})
+		missing := meta.NoQueue(meta.Name{VHost: vhost, Name: name})
+		missing.MissingFor = n.r.nodes[0].loop.Now() - n.r.lastFreedAt
+		return nil, missing
 	}, func(q *meta.Queue, err error) {
 		if err == nil {
 			n.cache[name] = q

@@ -70,6 +70,18 @@ func TestASubscriberThatLeavesAtAnyMomentFailsNoCommit(t *testing.T) {
 	}
 }
 
+func TestSlowMetadataFailsNoCommitForAQueueDeletedLongBefore(t *testing.T) {
+	r := newRig(t)
+	a, janitor := newBiller(r, nil, "1"), r.connect(0)
+	janitor.ok(refusal(janitor.delete("out", false, false)))
+	r.world.RunFor(time.Minute)
+	r.nodes[1].delay = time.Second
+	a.bill("out")
+	if err := a.try(a.TxCommit); err != nil {
+		t.Error("the commit was refused:", err)
+	}
+}
+
 func TestALateAnswerDoesNotProveThatAQueueWasDeletedBeforeThePublish(t *testing.T) {
 	r := newRig(t)
 	a, janitor := newBiller(r, nil, "1"), r.connect(0)

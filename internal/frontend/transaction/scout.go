@@ -209,11 +209,11 @@ func (s *scout) meet(name string, g ident.Group) {
 	}
 }
 
-// answerFor returns what takes the answer about a name. If that is late or missing, the name keeps the queue that it seemed to have.
+// answerFor returns what takes the answer about a name. If that is missing, or may not be true of the time of the publish, the name keeps the queue that it seemed to have.
 func (s *scout) answerFor(name string, answered func()) lookupAnswer {
 	return func(q *meta.Queue, err error) {
 		answered()
-		g, isPrompt := s.queues[name], !uplink.Unanswered(err) && s.b.Loop.Now()-s.unsure[name] <= promptAnswer
+		g, isPrompt := s.queues[name], !uplink.Unanswered(err) && s.b.Loop.Now()-s.unsure[name] <= max(promptAnswer, meta.MissingFor(err))
 		switch {
 		case err == nil && (g == 0 || g == q.Group || isPrompt):
 			s.note(q)

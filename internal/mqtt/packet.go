@@ -60,6 +60,7 @@ type Packet struct {
 	// These are for a PUBLISH.
 	QoS     byte
 	Retains bool
+	IsDup   bool
 	Message amqp.Message
 	// Filters are those of a SUBSCRIBE or an UNSUBSCRIBE. The former has a QoS for each.
 	Filters []string
@@ -149,7 +150,7 @@ func (p *Packet) fill(h packets.FixedHeader, body []byte) error {
 	}
 	switch d := decoded.(type) {
 	case *packets.PublishPacket:
-		p.QoS, p.Retains = h.Qos, h.Retain
+		p.QoS, p.Retains, p.IsDup = h.Qos, h.Retain, h.Dup
 		p.Message, err = NewMessage(d.TopicName, h.Qos, d.Payload)
 	case *packets.SubscribePacket:
 		p.Filters, p.QoSs = d.Topics, d.Qoss

@@ -17,6 +17,9 @@ import (
 // DedupHeader has a message's ID. The name is that of RabbitMQ's community plugin.
 const DedupHeader = "x-deduplication-header"
 
+// WillHeader has the ID of the will that a message of MQTT must not follow: see PrecedesWill.
+const WillHeader = "x-mqtt-will-id"
+
 // The greatest values that a Dedup may have.
 const (
 	DedupWindowMillisMax = 14 * 24 * 60 * 60 * 1000
@@ -196,6 +199,13 @@ func (d *Dedup) idOf(m amqp.Message, isFourth bool) (_ digest, ok bool) {
 		sum[0] ^= 1
 	}
 	return digest(sum[:]), true
+}
+
+// willOf returns the ID that idOf gives for the will which a message names.
+func (d *Dedup) willOf(m amqp.Message) (_ digest, ok bool) {
+	id := m.Header().FieldText(WillHeader)
+	sum := sha256.Sum256(id)
+	return digest(sum[:]), len(id) > 0 && !d.ByMessageID
 }
 
 // isFromPublisher reports whether a message may be its publisher's repeat. A dead letter, or a message that

@@ -29,7 +29,7 @@ type Thrift = Options
 
 // AddsAnID reports whether a queue with these settings may have to remember the ID of a command's message.
 func (s *Settings) AddsAnID(c *Command, t Thrift) bool {
-	return c.Options&t == 0 && s.digestsOf(c, true).hasID
+	return c.Options&(t|PrecedesWill) == 0 && s.digestsOf(c, true).hasID
 }
 
 // KeyDigestBytes is what the digests of a message take, if it has only a key.
@@ -37,7 +37,11 @@ const KeyDigestBytes = 9
 
 // digestsOf reads the headers of a command's message.
 func (s *Settings) digestsOf(c *Command, isFourth bool) (d digests) {
-	if s.Dedup.IsSet() {
+	switch {
+	case !s.Dedup.IsSet():
+	case c.Options&PrecedesWill != 0:
+		d.id, d.hasID = s.Dedup.willOf(c.Data)
+	default:
 		d.id, d.hasID = s.Dedup.idOf(c.Data, isFourth)
 	}
 	d.key = s.Work.Rules().keyOf(c.Data, isFourth)

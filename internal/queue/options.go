@@ -104,6 +104,8 @@ const (
 	// IsFirstWill and IsLaterWill mark the Publish of a will of MQTT, by its first sender and by any other: see Thrift.
 	IsFirstWill
 	IsLaterWill
+	// PrecedesWill marks a Publish whose message has WillHeader. A queue that remembers that will refuses it.
+	PrecedesWill
 )
 
 // diedReasonMax is the most that the bits from diedReasonUnit on can say.

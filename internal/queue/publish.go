@@ -23,6 +23,12 @@ func (q *Queue) publish(c *Command, at *origin) Code {
 		return q.add(c, at)
 	}
 	isKnown := at.hasID && q.seen.remembers(e, &at.id)
+	if c.Options&PrecedesWill != 0 {
+		if isKnown && !isInGap {
+			return Full
+		}
+		return q.add(c, at)
+	}
 	if isKnown && c.isFromPublisher() && !isInGap {
 		q.seen.repeats++
 		q.noteLeft(traffic.Duplicate, traffic.Dropped, 1)

@@ -16,11 +16,23 @@ A review of the manual listed five forms, all of them documented.
 
 Rights are checked when something begins. Only the deletion of a user or a permission reaches what is already open.
 
-## What was tried
+## What is fixed
 
-[The fifth is fixed.](refused-connect-ousts-a-device.md) For the first, each cure that was weighed does harm of its own. To unbind or to skip loses acknowledged messages whenever a permission is wrong for a moment, and undoes the bindings that an operator has added. To refuse the CONNECT locks out a device that could then never unsubscribe.
-A sound cure marks who made a binding, and stops routing by it while that user may not. The second is as in RabbitMQ, and lets a password be changed without an outage. The third and the fourth were not attempted.
+[The fifth](refused-connect-ousts-a-device.md), and the first for clean sessions. Such a connection is closed once its user could no longer make one of its subscriptions. Its client subscribes again and gets 0x80, so it has no gap that it does not know of.
 
-## Test
+## What is left
 
-`core`: `TestASubscriptionEndsWithThePermissionForIt` is expected to fail.
+For a persistent session, each cure that was weighed does harm of its own, because the session does not say who made a binding, and MQTT 3.1.1 cannot tell a client that a subscription has ended.
+
+| cure | harm |
+|---|---|
+| Unbind, or skip at delivery | It loses acknowledged messages whenever a permission is wrong for a moment, and undoes the bindings that an operator has added. |
+| Send those messages to the quarantine | The same bindings would fill it for ever. So would those that the finalize spells anew. |
+| Stop all deliveries, or refuse the CONNECT | One narrowed topic takes a device's commands away. |
+| Mark a device's bindings with an argument | An operator's unbind without that argument would do nothing. |
+
+A sound cure stores who made a binding beside it, and stops routing by it while that user may not. The second form is as in RabbitMQ, and lets a password be changed without an outage. The third and the fourth were not attempted.
+
+## Tests
+
+`core`: `TestACleanSessionEndsWithThePermissionForItsSubscription` passes. `TestASubscriptionEndsWithThePermissionForIt` is expected to fail.

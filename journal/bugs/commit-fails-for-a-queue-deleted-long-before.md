@@ -20,4 +20,4 @@ At the publish, the scout has the metadata confirm the record of a queue that is
 
 ## Cost
 
-Each transaction asks the metadata about each lasting queue that it names. That was 9% of the CPU, so a node's transactions now [share their questions](../tail-of-a-message.md#transactions). The needless refusal remains while the metadata takes over half a second, or a quarter for a shared question, or has 1,024 such questions open.
+Each transaction asks the metadata about each lasting queue that it names. That was 9% of the CPU, so a node's transactions now [share their questions](../tail-of-a-message.md#transactions). The needless refusal remains while the node has 1,024 such questions open. A slow answer [no longer causes it](needless-refusals.md).

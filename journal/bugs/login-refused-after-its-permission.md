@@ -22,7 +22,7 @@ To have every grant wait for all nodes would cover more. But one slow node would
 
 ## Limits
 
-Only a login asks. A connection that is open already can still be refused an operation just after its permission was widened through another node. So can a request over HTTP for a vhost that its user has just been given.
+Only a login asks. For connections that are open already, and for requests over HTTP, [the grant waits](needless-refusals.md).
 
 ## Test
 

@@ -1,4 +1,4 @@
-# A device's publish can follow its will, if its node is cut off
+# A device's publish to another topic can follow its will, if its node is cut off
 
 Status: open
 
@@ -8,21 +8,25 @@ The fifth independent check of MQTT paused or cut off a node for 7 to 14 s, so t
 
 ## Cause
 
-A node went on taking publishes without knowing whether its connections still held their client IDs. A queue does not know of client IDs, so nothing fences a publish that is not retained.
+A node went on taking publishes without knowing whether its connections still held their client IDs. A queue does not know of client IDs, so nothing fenced a publish that is not retained.
 
-## What was tried
+## What is fixed
 
-A connection with a will now takes no publish unless a roll call of the last 3 s has shown the node as up, and the connection as the holder. That ends the bug for pauses, except for a publish that is on its way at that instant.
-In a cut, what the node takes in the first 3 s waits in its sessions with the queues, and goes on when the cut heals. That is the part which is open. Three cures were weighed and not built.
+A connection with a will takes no publish unless a roll call of the last 3 s has shown the node as up, and the connection as the holder. That ends the bug for pauses, except for a publish that is on its way at that instant.
 
-- To send the will again would mend the presence, and break the promise that it comes once.
-- To ask the metadata before each publish to a will's topic costs an entry for each, and some fleets report on that topic.
-- To withdraw a command from a session needs a fence for publishes in the queue. That is the sound cure.
+In a cut, what the node takes in the first 3 s waits in its sessions with the queues, and goes on when the cut heals. Under cluster version 7, a publish to the will's own topic therefore names the will's ID, in the header `x-mqtt-will-id`.
+A session remembers the IDs of wills already, to store each once. If it has had that will, it refuses the publish, so the client gets no PUBACK. That needs no new state, and ends the check's scene.
 
-## Test
+To drop the publish as a duplicate was simpler, but would have acknowledged a message that nobody gets. To send the will again would break the promise that it comes once. To ask the metadata before each such publish costs an entry for each.
 
-`core`: `TestNoPublishFollowsItsWillAfterAStandstill` passes. `TestNoPublishFromTheStartOfACutFollowsItsWill` is expected to fail.
+## What is left
+
+A publish to another topic is not fenced, since every publish of a fleet would pay for that. Nor is one to a queue that does not remember the will: an AMQP queue without de-duplication, or any after 10 minutes or while memory for IDs is short.
+
+## Tests
+
+`core`: `TestNoPublishFollowsItsWillAfterAStandstill` and `TestNoPublishFromTheStartOfACutFollowsItsWill` pass. `TestNoPublishToAnotherTopicFollowsItsWill` is expected to fail.
 
 ## Cost
 
-If the metadata does not answer for 3 s, the publishes of clients with a will wait.
+If the metadata does not answer for 3 s, the publishes of clients with a will wait. A publish to the will's topic is 44 bytes longer, and each session's leader takes one SHA-256 of the ID.

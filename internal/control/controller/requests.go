@@ -33,6 +33,7 @@ const (
 type answerer struct {
 	*term
 	vacancies vacancies
+	bequests  bequests
 	proposer  *proposer
 	publisher *publisher
 	tracker   *tracker
@@ -162,6 +163,8 @@ func (a *answerer) read(q asked) {
 		})
 	case protocol.RollCall:
 		a.answer(q, request.Roll.Answer(a.state))
+	case protocol.Bequeath:
+		a.answer(q, a.bequests.keep(a.state, request.Bequest))
 	case protocol.Retained:
 		a.searches.add(q)
 	case protocol.Deleted:
@@ -312,6 +315,7 @@ func (a *answerer) complete(q asked, cmd meta.Command) {
 		a.fence.pass(a.state, cmd)
 		done := func(out meta.Outcome) {
 			ended()
+			out.Result = a.bequests.handOver(cmd, out.Result)
 			a.whenReserved(cmd, func() { a.enforce(q, cmd, out) })
 		}
 		a.proposer.submit(proposal{meta.Request{Origin: origin, Command: encode(cmd)}, done, a.state.Removals(cmd)})

@@ -162,6 +162,11 @@ func (c *Client) RollCall(q meta.RollQuery, done func(*meta.RollCall, error)) {
 	ask(c, protocol.Request{Op: protocol.RollCall, Roll: q}, callTimeout, done)
 }
 
+// Bequeath leaves some receipts to the next connection of an MQTT client. They may be lost.
+func (c *Client) Bequeath(b meta.Bequest, done func()) {
+	ask(c, protocol.Request{Op: protocol.Bequeath, Bequest: &b}, censusTimeout, func(*bool, error) { done() })
+}
+
 // Retained returns one page of MQTT's retained messages.
 func (c *Client) Retained(q meta.RetainedQuery, done func(*meta.RetainedPage, error)) {
 	askFor(c, q.VHost, protocol.Request{Op: protocol.Retained, Retained: q}, callTimeout, nil, done)

@@ -99,6 +99,8 @@ type Attachment struct {
 	IsDiscarded bool `cbor:"3,keyasint,omitempty"`
 	// Holder is set, and nothing else, if the command has yielded to that connection.
 	Holder *Owner `cbor:"4,keyasint,omitempty"`
+	// Receipts are those of the last connection's Bequest. The leader adds them to its answer.
+	Receipts []Receipt `cbor:"5,keyasint,omitempty"`
 }
 
 // Predecessor is an earlier connection, and the run that has to finish it.

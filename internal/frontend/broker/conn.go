@@ -28,6 +28,7 @@ type Conn struct {
 	input        Input // nil unless the Sink of a channel has had one
 	permission   *auth.Permission
 	revoked      func(*amqp.Error)
+	reviewed     func() // see NotifyReviewed
 	impersonates bool
 	administers  bool
 	topics       map[string]*auth.Permission // by exchange
@@ -123,6 +124,9 @@ func (c *Conn) review() {
 		for _, ch := range slices.Clone(c.channels) {
 			ch.reviewConsumers()
 		}
+	}
+	if refusal == "" && c.reviewed != nil {
+		c.reviewed()
 	}
 }
 

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"bytes"
 	"cmp"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/drover-mq/drover/internal/frontend/form"
 	"github.com/drover-mq/drover/internal/frontend/publisher"
 	"github.com/drover-mq/drover/internal/mqtt"
+	"github.com/drover-mq/drover/internal/queue"
 	"github.com/drover-mq/drover/internal/queue/session"
 )
 
@@ -59,6 +61,14 @@ func (c *Conn) MayPublish(m amqp.Message) *amqp.Error {
 	exchange := string(m.Exchange())
 	return cmp.Or(c.may(auth.Write, anExchange, exchange), c.mayUseKeys(auth.Write, exchange, form.View(m.RoutingKey())))
 }
+
+// MaySubscribe refuses a binding key of MQTT's exchange that the user's permissions do not cover.
+func (c *Conn) MaySubscribe(key string) *amqp.Error {
+	return cmp.Or(c.may(auth.Read, anExchange, mqtt.Exchange), c.mayUseKeys(auth.Read, mqtt.Exchange, key))
+}
+
+// NotifyReviewed has f called whenever the user's rights may have changed, unless that ends the connection.
+func (c *Conn) NotifyReviewed(f func()) { c.reviewed = f }
 
 // MayUseQueue refuses an access to a queue that the user's permission does not cover.
 func (c *Conn) MayUseQueue(a auth.Access, name string) *amqp.Error { return c.may(a, aQueue, name) }
@@ -109,6 +119,11 @@ func (ch *Channel) DiscardQueue(q *meta.Queue, done func(*amqp.Error)) {
 }
 
 // PublishFromDevice is Publish for a message that is not mandatory, and that the caller may have retained.
-func (ch *Channel) PublishFromDevice(m amqp.Message, isRetained, isAtMostOnce bool, tag uint64) {
-	ch.publishInTurn(m, publisher.Request{Tag: tag, IsRetained: isRetained, IsAtMostOnce: isAtMostOnce})
+// will is the connection's, or nil. A queue that has had that from another node refuses a message with its topic, which would undo it.
+func (ch *Channel) PublishFromDevice(m, will amqp.Message, isRetained, isAtMostOnce bool, tag uint64) {
+	r := publisher.Request{Tag: tag, IsRetained: isRetained, IsAtMostOnce: isAtMostOnce}
+	if will != nil && bytes.Equal(m.RoutingKey(), will.RoutingKey()) && ch.b.version() >= version.Seventh {
+		m, r.Options = m.WithHeader(m.Header().WithField(queue.WillHeader, string(will.Header().FieldText(queue.DedupHeader)))), queue.PrecedesWill
+	}
+	ch.publishInTurn(m, r)
 }

@@ -113,6 +113,7 @@ func (cl *claim) end(r meta.Result, err error) {
 		c.fail(cl.limit)
 	case isAttached && (!cl.isPosthumous || c.isYoung()):
 		c.attachedAt = c.hub.loop.Now()
+		c.inherit(r.Attachment.Receipts)
 		c.succeedAll(r.Attachment.Earlier, cl.silent, func() { cl.open(r) })
 	case cl.isPosthumous:
 		c.isBusy = false

@@ -74,6 +74,8 @@ type Conn struct {
 	isAttaching, awaitsHolder bool
 	// withdrawnClaim is the one that it has not made, since its client had hung up.
 	withdrawnClaim *meta.AttachDevice
+	// will is its own, with its ID and without its body. It is nil if there is none.
+	will amqp.Message
 	// sendsWill holds from the CONNACK of a client with a will to its DISCONNECT.
 	sendsWill, hasDisconnected bool
 	// hasEnded says that End has been called, and isClosed that the broker's connection has closed too.
@@ -81,6 +83,7 @@ type Conn struct {
 	// isOusted says that it must end for another. isUnseated says that it is known not to hold its client ID any longer.
 	isOusted, isUnseated bool
 	awaitsVouch          bool
+	isBequeathing        bool
 	// isRefused says that it has failed for a publish that was its client's mistake.
 	isRefused  bool
 	successors []func(fate)
@@ -123,6 +126,9 @@ func (h *Hub) Connect(w Wire, b *broker.Conn, hello *mqtt.Connect) *Conn {
 	c.session = session{conn: c, isClean: hello.IsClean}
 	c.deliveries.pageMemory = h.pages.Holder(hello.VHost)
 	b.SetClientID(c.client.Name)
+	if hello.IsClean {
+		b.NotifyReviewed(func() { c.session.review(c.session.bindings...) })
+	}
 	c.channel = b.OpenSession(c)
 	c.begunAt = min(h.loop.Now()-w.Age(), b.EarliestSentAt())
 	h.conns[c.owner.Connection] = c
@@ -239,6 +245,7 @@ func (c *Conn) serve(r request) {
 		c.acknowledge(r.ID)
 	case mqtt.PubRel:
 		c.publishes.unreleased.remove(r.ID)
+		delete(c.publishes.receipts, r.ID)
 		c.answer(mqtt.Answer(mqtt.PubComp, r.ID))
 	case mqtt.PingReq:
 		c.answer([]byte(mqtt.PingResp))

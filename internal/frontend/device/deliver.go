@@ -1,6 +1,8 @@
 package device
 
 import (
+	"slices"
+
 	"github.com/drover-mq/drover/internal/base/fair"
 	"github.com/drover-mq/drover/internal/base/traffic"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -19,9 +21,10 @@ type deliveries struct {
 	// unacked has the delivery tag of each packet identifier that is in use. That of a retained message is zero.
 	unacked map[uint16]uint64
 	// held wait for the CONNACK, or for the retained messages of some subscriptions, which holds counts.
-	// A retained message could otherwise follow the one that has replaced it.
-	held  []broker.Delivery
-	holds int
+	// A retained message could otherwise follow the one that has replaced it. So they begin with one that matches heldKeys.
+	held     []broker.Delivery
+	holds    int
+	heldKeys []string
 	// mayBeLost is nil until the client has had to do with QoS 0.
 	mayBeLost func(broker.Delivery) bool
 
@@ -43,11 +46,37 @@ func (c *Conn) Deliver(d broker.Delivery) {
 	}
 	switch ds := &c.deliveries; {
 	case c.isLeaving(): // It goes back when the channel closes.
-	case c.state == connecting || ds.holds > 0 || len(ds.held) > 0:
+	case c.state == connecting || len(ds.held) > 0 || ds.holds > 0 && ds.mayReplaceRetained(d):
 		ds.held = append(ds.held, d)
 	default:
 		c.send(d)
 	}
+}
+
+// beginHold precedes a SUBSCRIBE.
+func (ds *deliveries) beginHold(filters []string) {
+	ds.holds++
+	for _, filter := range filters {
+		if key, invalid := mqtt.BindingKey(filter); invalid == nil {
+			ds.heldKeys = append(ds.heldKeys, key)
+		}
+	}
+	if len(ds.heldKeys) > meta.SubscriptionsMax {
+		ds.heldKeys = []string{"#"}
+	}
+}
+
+func (ds *deliveries) mayReplaceRetained(d broker.Delivery) bool {
+	key := form.View(d.Message.RoutingKey())
+	return slices.ContainsFunc(ds.heldKeys, func(held string) bool { return mqtt.Routes(held, key) })
+}
+
+// endHold follows the last retained message of a SUBSCRIBE.
+func (c *Conn) endHold() {
+	if c.deliveries.holds--; c.deliveries.holds == 0 {
+		c.deliveries.heldKeys = nil
+	}
+	c.releaseHeld()
 }
 
 func (c *Conn) releaseHeld() {

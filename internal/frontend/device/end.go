@@ -177,7 +177,10 @@ func (c *Conn) advanceEnd() {
 	case c.state != closing:
 		c.closeBroker()
 	}
-	if !c.isClosed || c.isAttaching || c.hub.conns[c.owner.Connection] != c {
+	if !c.isClosed || c.isAttaching || c.isBequeathing || c.hub.conns[c.owner.Connection] != c {
+		return
+	}
+	if hasBegun := c.bequeath(); hasBegun {
 		return
 	}
 	delete(c.hub.conns, c.owner.Connection)

@@ -52,6 +52,7 @@ type Metadata interface {
 	Cluster() *meta.Cluster
 	DoIf(cmd meta.Command, wanted func() error, done func(meta.Result, error))
 	RollCall(q meta.RollQuery, done func(*meta.RollCall, error))
+	Bequeath(b meta.Bequest, done func())
 	Retained(q meta.RetainedQuery, done func(*meta.RetainedPage, error))
 }
 
@@ -112,7 +113,7 @@ type Stats struct {
 func NewHub(l loop.Loop, b *broker.Broker, metadata Metadata, mesh *peer.Mesh, self meta.Run, pageBytesMax int64, log *slog.Logger) *Hub {
 	h := &Hub{loop: l, broker: b, metadata: metadata, self: self, log: log, conns: map[uint64]*Conn{}, errands: map[meta.Owner]*errand{}}
 	h.downSince, h.sending = map[meta.Run]time.Duration{}, map[string]int{}
-	h.pages = fair.NewAccount(cmp.Or(pageBytesMax, 256<<20), 0)
+	h.pages = fair.NewAccount(cmp.Or(pageBytesMax, 256<<20), modestBytes)
 	h.urges = inquiry.New(l, mesh, peer.Wills, func(o meta.Owner, _ func(struct{})) { h.urged(o) })
 	h.desk = inquiry.New(l, mesh, peer.Devices, func(p meta.Predecessor, reply func(progress)) {
 		if p.Sender != self {

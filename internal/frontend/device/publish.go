@@ -26,6 +26,7 @@ type publishes struct {
 	answeredTag uint64
 	// unreleased has the identifiers of those with QoS 2, until their PUBREL.
 	unreleased *idSet // nil until the first
+	receipts   receipts
 	// refusal is the reason for the answer that comes next, if it has one.
 	refusal *amqp.Error
 	// hasLostOne says that one which asked for an answer will get none, and so neither will any later.
@@ -46,14 +47,16 @@ func (s *idSet) remove(id uint16) {
 
 type publish struct {
 	costBytes int64
+	sum       uint32 // if it wantsReceipt
 	id        uint16
 	qos       byte
-	isSettled bool
+
+	isSettled, wantsReceipt bool
 }
 
 // isRepeat reports whether a publish needs only its answer.
 func (p *publishes) isRepeat(packet *mqtt.Packet) bool {
-	return packet.QoS == 2 && p.unreleased.has(packet.ID)
+	return packet.QoS == 2 && (p.unreleased.has(packet.ID) || p.receipts.covers(packet))
 }
 
 func (c *Conn) publish(r request) {
@@ -62,16 +65,25 @@ func (c *Conn) publish(r request) {
 	tag := p.answeredTag + uint64(len(p.unanswered))
 	c.Working(1)
 	if p.isRepeat(r.Packet) {
+		p.noteUnreleased(r.ID)
 		c.Published(tag, 0, true)
 		return
 	}
 	if r.QoS == 2 {
-		if p.unreleased == nil {
-			p.unreleased = new(idSet)
+		p.noteUnreleased(r.ID)
+		delete(p.receipts, r.ID)
+		if this := &p.unanswered[len(p.unanswered)-1]; !c.session.isClean {
+			this.sum, this.wantsReceipt = sumOf(r.Packet), true
 		}
-		p.unreleased.add(r.ID)
 	}
-	c.channel.PublishFromDevice(r.Message, r.Retains, r.QoS == 0, tag)
+	c.channel.PublishFromDevice(r.Message, c.will, r.Retains, r.QoS == 0, tag)
+}
+
+func (p *publishes) noteUnreleased(id uint16) {
+	if p.unreleased == nil {
+		p.unreleased = new(idSet)
+	}
+	p.unreleased.add(id)
 }
 
 // Refused implements broker.Sink.
@@ -96,6 +108,9 @@ func (c *Conn) Published(tag uint64, _ int, isSaved bool) {
 		case 1:
 			c.answer(mqtt.Answer(mqtt.PubAck, first.id))
 		case 2:
+			if first.wantsReceipt && !p.hasLostOne && p.unreleased.has(first.id) { // What follows a lost one must follow its repeat too.
+				p.receipts.add(first.id, first.sum)
+			}
 			c.answer(mqtt.Answer(mqtt.PubRec, first.id))
 		}
 		c.Free(p.unanswered[0].costBytes) // Only now, since that is what bounds this list.

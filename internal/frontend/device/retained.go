@@ -15,6 +15,8 @@ const (
 	pageBytes = 256 << 10
 	// smallPageBytes may be asked for whatever others hold, as part of the price of being connected. So only large messages ever wait.
 	smallPageBytes = 4 << 10
+	// A message of up to modestBytes does not wait behind larger ones. Those stop at the account's limit, and these at twice that.
+	modestBytes = 64 << 10
 )
 
 // sendRetained ends a SUBSCRIBE. The SUBACK waits for the first page, so that it covers nothing that its client publishes next.
@@ -28,8 +30,7 @@ func (c *Conn) sendRetained(filters []meta.Subscription, subAck []byte, done fun
 	switch {
 	case len(filters) == 0 || c.isLeaving():
 		answer()
-		ds.holds--
-		c.releaseHeld()
+		c.endHold()
 	case !ds.isReading:
 		ds.isReading, ds.pageMemory = true, c.hub.pages.Holder(c.client.VHost) // The account may have forgotten an idle vhost.
 		c.readRetained(query, 0, answer)
@@ -55,8 +56,10 @@ func (c *Conn) readRetained(q meta.RetainedQuery, neededBytes int, first func())
 	case neededBytes <= smallPageBytes:
 		q.BytesMax = smallPageBytes
 	default:
-		memory.Wait(int64(q.BytesMax), func() { c.hub.loop.Defer(func() { c.fetchPage(q, first) }) })
-		return
+		if q.BytesMax = neededBytes; !memory.Take(int64(neededBytes)) {
+			memory.Wait(int64(neededBytes), func() { c.hub.loop.Defer(func() { c.fetchPage(q, first) }) })
+			return
+		}
 	}
 	c.fetchPage(q, first)
 }
@@ -77,8 +80,7 @@ func (c *Conn) fetchPage(q meta.RetainedQuery, first func()) {
 		}
 		c.sendPage(page.Matches)
 		if page.Next == nil {
-			ds.holds--
-			c.releaseHeld()
+			c.endHold()
 		}
 	})
 }

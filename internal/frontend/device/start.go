@@ -51,6 +51,7 @@ func (c *Conn) attachment(hello *mqtt.Connect) meta.AttachDevice {
 	cmd.Discards, cmd.Yields = hello.IsClean && mayDelete, c.hub.isSeventh()
 	if hello.Will != nil {
 		cmd.Will, cmd.RetainsWill = c.broker.AsWill(c.hub.withID(hello.Will)), hello.RetainsWill
+		c.will = amqp.NewMessage(mqtt.Exchange, string(cmd.Will.RoutingKey()), cmd.Will.Header(), nil)
 	}
 	if hello.Will != nil || cmd.Yields {
 		cmd.Author = c.broker.Author()

@@ -25,7 +25,7 @@ func compareBindings(a, b meta.Subscription) int {
 // change carries out a SUBSCRIBE or an UNSUBSCRIBE, one filter after another.
 func (s *session) change(p *mqtt.Packet, done func()) {
 	if p.Type == mqtt.Subscribe {
-		s.conn.deliveries.holds++
+		s.conn.deliveries.beginHold(p.Filters)
 	}
 	(&change{session: s, packet: p, done: done}).next()
 }
@@ -145,6 +145,7 @@ func (s *session) bind(b meta.Subscription, done func(*amqp.Error)) {
 			s.bindings = slices.DeleteFunc(s.bindings, func(other meta.Subscription) bool { return other.Key == b.Key })
 			i, _ := slices.BinarySearchFunc(s.bindings, b, compareBindings)
 			s.bindings = slices.Insert(s.bindings, i, b)
+			s.review(b) // The rights may have changed meanwhile.
 		}
 		if b.QoS == 0 { // The client may be behind already.
 			s.conn.watchLag()
@@ -155,6 +156,20 @@ func (s *session) bind(b meta.Subscription, done func(*amqp.Error)) {
 		s.conn.channel.Resubscribe(s.binding(b), bound)
 	} else {
 		s.bindThenUnbind(b, bound)
+	}
+}
+
+// review ends a clean session that has a subscription which its user could no longer make. Its client then subscribes again, and is told.
+// A persistent one would have a gap that nothing tells of: see journal/bugs/access-outlasts-its-removal.md.
+func (s *session) review(bindings ...meta.Subscription) {
+	if !s.isClean {
+		return
+	}
+	for _, b := range bindings {
+		if err := s.conn.broker.MaySubscribe(b.Key); err != nil {
+			s.conn.failSession(err)
+			return
+		}
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/device/devicetest"
 	"github.com/drover-mq/drover/internal/mqtt"
-	"github.com/drover-mq/drover/test/known"
 )
 
 func (g gadget) askToUnsubscribe(filter string) uint16 {
@@ -244,18 +243,5 @@ func TestARefusedConnectChangesNothing(t *testing.T) {
 		van.leave()
 		f.dial(2, "seven", as("eight"), clean).expectClosed("ACCESS_REFUSED")
 		f.resume(2, "seven", as("seven"))
-	})
-}
-
-func TestAPublishWithQoS2ComesOnceAlthoughItIsResentOnANewConnection(t *testing.T) {
-	known.Bug(t, "mqtt-repeats-after-a-failure", `the client got \["a" "a"\], want \["a"\]`)
-	eachFleet(t, func(f fleet) {
-		reader := f.connect(0, "reader").subscribe("t", 1)
-		for range 2 { // The first PUBREC is lost with its connection.
-			writer := f.connect(1, "writer")
-			writer.answer(writer.Publish("t", 2, false, "a"))
-			writer.Drop()
-		}
-		reader.expect("a")
 	})
 }

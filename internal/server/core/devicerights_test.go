@@ -152,6 +152,21 @@ func TestASubscriptionEndsWithThePermissionForIt(t *testing.T) {
 	})
 }
 
+func TestACleanSessionEndsWithThePermissionForItsSubscription(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		f.limitTopics("fleet", mqtt.Exchange, ".*")
+		g := f.connect(1, "truck", as("fleet"), clean).subscribe("own", 1).subscribe("plans", 1)
+		other := f.connect(1, "van", as("fleet"), clean).subscribe("own", 1)
+		f.limitTopics("fleet", mqtt.Exchange, "^own$")
+		centre := f.connect(0, "centre")
+		centre.publish("plans", "secret")
+		centre.publish("own", "open")
+		g.expectClosed("ACCESS_REFUSED")
+		g.expect()
+		other.expect("open")
+	})
+}
+
 func TestAUserWithoutARightToAClientIDLocksNobodyOut(t *testing.T) {
 	eachFleet(t, func(f fleet) {
 		f.addDevice("old")

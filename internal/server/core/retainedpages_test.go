@@ -46,13 +46,13 @@ func TestClientsThatDoNotReadGetOnlyTheRetainedMessagesThatFit(t *testing.T) {
 	})
 }
 
-func TestClientsThatDoNotReadHoldUpNoOtherClientsMessages(t *testing.T) {
-	known.Bug(t, "stalled-devices-hold-up-a-sound-one", `the client got \[\]`)
+// besideStalledClients returns a publisher, and a client that has just subscribed to retained settings of some size.
+func besideStalledClients(t *testing.T, settings string) (centre, sound gadget) {
 	f := fleet{newRig(t, 1, 3)}
 	f.takeClients(f.nodes...)
-	n, settings := f.nodes[2], strings.Repeat("s", 5<<10)
+	n := f.nodes[2]
 	n.loop.Post(func() { n.Devices.Resize(512 << 10) })
-	centre := f.connect(0, "centre")
+	centre = f.connect(0, "centre")
 	centre.retain("firmware", strings.Repeat("x", 200<<10))
 	centre.retain("settings", settings)
 	for i := range 10 {
@@ -60,7 +60,33 @@ func TestClientsThatDoNotReadHoldUpNoOtherClientsMessages(t *testing.T) {
 		stalled.SetStalled(true)
 		stalled.subscribe("firmware", 0)
 	}
-	sound := f.connect(2, "sound").subscribe("commands", 1).subscribe("settings", 1)
+	return centre, f.connect(2, "sound").subscribe("commands", 1).subscribe("settings", 1)
+}
+
+func TestClientsThatDoNotReadHoldUpNoOtherClientsMessages(t *testing.T) {
+	settings := strings.Repeat("s", 5<<10)
+	centre, sound := besideStalledClients(t, settings)
 	centre.publish("commands", "unlock")
-	sound.expect(settings+"^", "unlock")
+	centre.publish("settings", "later")
+	sound.f.RunFor(2 * time.Second)
+	if len(sound.Messages) > 1 && sound.Messages[0].Body == "unlock" { // Its topic has no retained message to wait for.
+		sound.Messages[0], sound.Messages[1] = sound.Messages[1], sound.Messages[0]
+	}
+	sound.expectWithin(0, settings+"^", "unlock", "later")
+}
+
+func TestAClientThatWaitsForALargeRetainedMessageGetsItsOtherTopics(t *testing.T) {
+	centre, sound := besideStalledClients(t, strings.Repeat("s", 100<<10))
+	centre.publish("commands", "unlock")
+	sound.expect("unlock")
+	centre.publish("settings", "later")
+	centre.publish("commands", "lock")
+	sound.expect() // Neither may pass the one before it.
+}
+
+func TestClientsThatDoNotReadHoldUpNoOtherClientsLargeRetainedMessage(t *testing.T) {
+	known.Bug(t, "stalled-devices-hold-up-a-sound-one", `the client got \[\]`)
+	settings := strings.Repeat("s", 100<<10)
+	_, sound := besideStalledClients(t, settings)
+	sound.expect(settings + "^")
 }

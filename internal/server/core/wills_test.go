@@ -285,11 +285,14 @@ func (f fleet) expectNoStateAfterTheWill(setFailed func(*machine, bool)) {
 	truck.publish("state", "online")
 	watcher.expect("online")
 	setFailed(f.nodes[4], true)
-	truck.Publish("state", 1, false, "online")
+	late := truck.Publish("state", 1, false, "online")
 	watcher.expectWithin(15*time.Second, "offline")
 	setFailed(f.nodes[4], false)
 	truck.expectClosed("")
 	watcher.expect()
+	if _, isAnswered := truck.Answers[late]; isAnswered {
+		f.Error("a publish that nobody has got was acknowledged")
+	}
 }
 
 func TestNoPublishFollowsItsWillAfterAStandstill(t *testing.T) {
@@ -304,7 +307,21 @@ func TestNoPublishFollowsItsWillAfterAStandstill(t *testing.T) {
 	})
 }
 
-func TestNoPublishFromTheStartOfACutFollowsItsWill(t *testing.T) {
+func TestNoPublishToAnotherTopicFollowsItsWill(t *testing.T) {
 	known.Bug(t, "publish-follows-its-will", `the client got \["online"\], want \[\]`)
+	eachFleet(t, func(f fleet) {
+		watcher, truck := f.connect(1, "watcher").subscribe("state/#", 1), f.connect(4, "truck", withWill("state/down", "offline"))
+		truck.publish("state/up", "online")
+		watcher.expect("online")
+		f.nodes[4].cut = true
+		truck.Publish("state/up", 1, false, "online")
+		watcher.expectWithin(15*time.Second, "offline")
+		f.nodes[4].cut = false
+		truck.expectClosed("")
+		watcher.expect()
+	})
+}
+
+func TestNoPublishFromTheStartOfACutFollowsItsWill(t *testing.T) {
 	eachFleet(t, func(f fleet) { f.expectNoStateAfterTheWill(func(n *machine, isCut bool) { n.cut = isCut }) })
 }

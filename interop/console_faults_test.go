@@ -39,3 +39,9 @@ func TestTheConsoleFindsDropsLoudClientsAndTheCostOfADrain(t *testing.T) {
 	defer other.Kill()
 	browse(t, "counts.js", "CONSOLE_URL="+h.node(0).API().URL, "AMQP_URL="+h.node(1).AMQPURL(), fmt.Sprint("OTHER_PID=", other.PID()), "OTHER_NAME="+other.Name)
 }
+
+func TestTheConsoleLeavesOutNothingThatAnOperatorActsOn(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t, 3)
+	browse(t, "plain.js", "CONSOLE_URL="+h.node(0).API().URL, "AMQP_URL="+h.node(1).AMQPURL(), "LEAVER="+h.node(1).Name)
+}

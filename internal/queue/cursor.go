@@ -31,6 +31,9 @@ func (b *backlog) cursor(order Order) *Cursor {
 	return c
 }
 
+// PutFreshLast, before the first Next, keeps the order of each key. A fresh message may have the key of one that is set aside, and is always the later.
+func (c *Cursor) PutFreshLast() { c.aside, c.frozen.fresh = append(c.aside, c.frozen.fresh), line{} }
+
 // Next returns false at the end, and also where the next message is in a page: see NextPage.
 func (c *Cursor) Next() (Message, bool) {
 	for c.frozen.len() == 0 && len(c.aside) > 0 {

@@ -23,10 +23,16 @@ const (
 // A Measure is what rows are ranked by: the sum of the rates of some counts.
 type Measure []Count
 
+// bytesPerEvent is about how many bytes take a node as long as one small message does.
+const bytesPerEvent = 4 << 10
+
 // Of returns the measure of some figures.
 func (m Measure) Of(f *Figures) (rate float64) {
 	for _, c := range m {
-		if c < Counts {
+		switch {
+		case c == PublishedBytes || c == DeliveredBytes:
+			rate += f.Rates[c] / bytesPerEvent
+		case c < Counts:
 			rate += f.Rates[c]
 		}
 	}
@@ -252,4 +258,4 @@ func (r *Row) merge(other *Row) {
 }
 
 // Everything measures all that a client asks for or is sent, apart from acknowledgements.
-var Everything = Measure{Publishes, Deliveries, Gets, QueueDeclares, QueueDeletes, RoutingChanges, ChannelsOpened, ConnectionsOpened}
+var Everything = Measure{Publishes, Deliveries, Gets, QueueDeclares, QueueDeletes, RoutingChanges, ChannelsOpened, ConnectionsOpened, PublishedBytes, DeliveredBytes}

@@ -55,6 +55,9 @@ func (h *Host) Browse(q BrowseQuery, done func(Browsed)) {
 	}
 	h.browsing = true
 	b := &browse{leader: m.leader, query: q, cursor: m.state().Cursor(), done: done}
+	if m.state().OrdersByKey() {
+		b.cursor.PutFreshLast()
+	}
 	b.found.Ready, b.found.LastSerial = m.state().Stats().Ready, m.state().Store().LastSerial()
 	b.step()
 }

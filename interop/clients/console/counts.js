@@ -89,7 +89,7 @@ async function formsSayWhereTheyAct() {
     await click("Cancel", dialog());
   }
   await click("Purge…");
-  await submit("Purge", { "To confirm, type its name as a": "a\\u{9}b" });
+  await submit("Purge", { "To confirm, type its name as a": "a\\u{9}b" }, "The queue is purged");
   await page.getByLabel("Vhost").selectOption("");
 }
 

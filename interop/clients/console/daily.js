@@ -152,7 +152,7 @@ async function theTeamFindsAndMendsABacklog() {
   await click("Purge…");
   await submit("Purge", { "To confirm": "order" }, "To go ahead, type orders");
   await click("Purge…");
-  await submit("Purge", { "To confirm": "orders" });
+  await submit("Purge", { "To confirm": "orders" }, "The queue is purged");
   await click("Look at");
   await see("No message is ready");
   await click("Unbind…");

@@ -25,7 +25,7 @@ const COLUMNS = [
 const connection = (row) => wrapped(who(row.client), h("span.quiet", [row.channel && `channel ${row.channel}`, `on ${row.node}`, row.protocol].filter(Boolean).join(", ")));
 
 /** @type {(row: Row) => unknown} */
-const closer = (row) => button("manage", "Close…", () => closeConnection(row.name));
+const closer = (row) => button("manage", "Close…", () => closeConnection(row.name, { ...row, ...row.client }));
 
 /** @type {[title: string, first: (row: Row) => unknown, lastHeading: string, last: (row: Row) => unknown][]} */
 const KINDS = [
@@ -46,7 +46,7 @@ export function busiestPage(parent) {
     dispatchEvent(new Event("changed"));
   };
   parent.append(h("div.title.heading", h("h2", "The busiest"), choice,
-    h("span.quiet", "Rates over the last 5 to 10 s. A user's include its connections that have closed.")));
+    h("span.quiet", "Rates over the last 5 to 10 s. A user's include its connections that have closed. In Everything, 4 KiB count as one message.")));
   const refreshers = KINDS.map(([title, first, lastHeading, last]) => {
     const rows = h("div.scroll", h("p.quiet", "Asking the nodes…")), of = title.toLowerCase();
     const columns = of === "exchanges" ? COLUMNS.slice(0, 3) : COLUMNS;

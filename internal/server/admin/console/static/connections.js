@@ -1,7 +1,7 @@
 // The AMQP connections of all nodes.
 
 import { call } from "./api.js";
-import { $, button, duration, h, inVHost, named, number, rate, spelled } from "./common.js";
+import { $, button, duration, h, inVHost, named, number, pairs, rate, spelled } from "./common.js";
 import { form } from "./dialogs.js";
 import { list, pagesOf, wrapped } from "./list.js";
 
@@ -26,7 +26,7 @@ export function connectionsPage(parent) {
       ["#In/s", (c) => rate(c.message_stats?.publish_details.rate ?? 0)],
       ["#Out/s", (c) => rate(c.message_stats?.deliver_get_details.rate ?? 0)],
       ["#Opened", (c) => `${duration(Math.max(0, Date.now() - c.connected_at) / 1000)} ago`, "connected_at"],
-      ["#", (c) => button("manage", "Close…", () => closeConnection(c.name))],
+      ["#", (c) => button("manage", "Close…", () => closeConnection(c.name, { ...c, user_provided_name: c.user_provided_name ?? c.client_properties?.client_id }))],
     ],
   });
   parent.append(connections.element);
@@ -36,8 +36,10 @@ export function connectionsPage(parent) {
 const REASON = { name: "reason", label: "What the client is told", value: "closed by an operator" };
 const CONSEQUENCE = "Messages that are not yet acknowledged go back to their queues. Most clients reconnect at once.";
 
-export function closeConnection(name) {
-  form(`Close ${name}?`, [CONSEQUENCE, REASON], "Close it", (why, { send }) => send(named`DELETE api/connections/${name}` + `?${new URLSearchParams(why)}`));
+/** @type {(name: string, client: {user?: string, user_provided_name?: string, vhost?: string, node?: string}) => void} */
+export function closeConnection(name, { user, user_provided_name: given, vhost, node }) {
+  const known = Object.entries({ client: given, user, vhost, node }).filter(([, value]) => value);
+  form(`Close ${name}?`, [pairs(Object.fromEntries(known)), CONSEQUENCE, REASON], "Close it", (why, { send }) => send(named`DELETE api/connections/${name}` + `?${new URLSearchParams(why)}`));
 }
 
 function closeAll(value, vhost) {

@@ -152,7 +152,7 @@ function consumerTable(q) {
   return few(["Tag", "Client", "Connection", "User", "Node", "Acks", "#Prefetch", "#Unacked", "#"], busiest, ({ channel_details: ch, ...c }) => [
     wrapped(c.consumer_tag, " ", pairs(c.arguments)), ch.user_provided_name ?? "", ch.connection_name, ch.user, ch.node, c.ack_required ? "manual" : "automatic",
     c.prefetch_count ? number(c.prefetch_count) : "no limit", number(c.messages_unacknowledged),
-    button("manage", "Close…", () => closeConnection(ch.connection_name)),
+    button("manage", "Close…", () => closeConnection(ch.connection_name, ch)),
   ], q.consumers !== 0 ? "They cannot be listed just now." : "There are none.");
 }
 
@@ -186,7 +186,8 @@ function unbind(b) {
 function purge(at, vhost, name) {
   const describe = (/** @type {{messages_ready: number}} */ q) => pairs({ "ready messages": number(q.messages_ready) });
   deleteSetting(`Purge ${placed({ vhost, name })}`, { path: () => `${at()}?columns=messages_ready`, target: () => `${at()}/contents`, describe }, "Purge",
-    ["Its ready messages are dropped for good.", typeToConfirm(name)]);
+    ["Its ready messages are dropped for good.", typeToConfirm(name)],
+    () => "The queue is purged. Its figures follow within a few seconds, and count what has come since.");
 }
 
 function remove(at, vhost, name) {

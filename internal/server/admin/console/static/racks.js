@@ -79,7 +79,8 @@ function condition(node) {
 
 function drawNode(node, most) {
   const tile = tiles.get(node.name), state = condition(node);
-  const words = [node.metadata_voter && "◆", ["down", "drained", "maintenance"].includes(state) && state, node.full && "disk full"];
+  const clientsLeft = state === "drained" && node.live && node.clients > 0 && `${count(node.clients, "client")} left`;
+  const words = [node.metadata_voter && "◆", clientsLeft || (["down", "drained", "maintenance"].includes(state) && state), node.full && "disk full"];
   tile.className = `node ${state}`;
   tile.style.setProperty("--fill", `${(FILL_PERCENT_MAX * node.copies) / most}%`);
   tile.ariaPressed = selected.has(node.name);

@@ -28,7 +28,7 @@ export function editSetting(title, setting, fieldsOf, bodyOf = (values) => value
  * @param {Setting} setting
  * @param {string} action
  * @param {unknown} [consequence] a text, or a list of texts and fields
- * @param {() => void} [then] runs once it is deleted
+ * @param {() => string | void} [then] runs once it is deleted, and may return a text to show
  */
 export function deleteSetting(title, setting, action, consequence, then) {
   const fieldsOf = (/** @type {unknown} */ doc) => [setting.describe(doc), ...[consequence].flat()];
@@ -38,7 +38,7 @@ export function deleteSetting(title, setting, action, consequence, then) {
 /**
  * @param {string} title
  * @param {Setting} setting
- * @param {{fieldsOf: Function, bodyOf: Function, check?: Function, action: string, method: string, insist: string, then?: () => void}} how
+ * @param {{fieldsOf: Function, bodyOf: Function, check?: Function, action: string, method: string, insist: string, then?: () => string | void}} how
  */
 function change(title, { path, target = path, describe }, { fieldsOf, bodyOf, check, action, method, insist, then }) {
   const read = async () => call(`GET ${path()}`);
@@ -46,7 +46,7 @@ function change(title, { path, target = path, describe }, { fieldsOf, bodyOf, ch
     await check?.(values);
     try {
       await send(`${method} ${target()}`, bodyOf(values, doc), { headers: { "If-Match": etag ?? "" } });
-      then?.();
+      return then?.();
     } catch (/** @type {any} */ error) {
       const now = error.status === 412 && (await read().catch(() => null));
       if (!now) throw error;

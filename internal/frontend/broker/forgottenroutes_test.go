@@ -36,8 +36,8 @@ func TestAPublishWhoseRouteMayBeForgottenIsKept(t *testing.T) {
 	}{
 		"through an exchange": {func(a *app) { a.sendLoosely("amq.direct", "forgotten") }, 2},
 		"by name":             {func(a *app) { a.sendLoosely("", "forgotten") }, 2},
-		"with QoS 1":          {func(a *app) { a.lastTag++; a.PublishFromDevice(event, false, false, a.lastTag) }, 2},
-		"with QoS 0":          {func(a *app) { a.lastTag++; a.PublishFromDevice(event, false, true, a.lastTag) }, 0},
+		"with QoS 1":          {func(a *app) { a.lastTag++; a.PublishFromDevice(event, nil, false, false, a.lastTag) }, 2},
+		"with QoS 0":          {func(a *app) { a.lastTag++; a.PublishFromDevice(event, nil, false, true, a.lastTag) }, 0},
 		"a reply":             {func(a *app) { a.sendLoosely("", "amq.gen-gone") }, 0},
 		"returned":            {func(a *app) { a.send("amq.direct", "forgotten", "m") }, 0},
 		"with a route":        {func(a *app) { a.sendLoosely("", "q") }, 0},

@@ -146,9 +146,10 @@ func (q *Queue) takeBack(s *Session, d *Delivery) Message {
 }
 
 func (q *Queue) settleList(s *Session, numbers []byte, o Outcome) {
+	isFirst := true
 	for d := range s.listed(numbers) {
-		q.settle(s, d, o)
-		o = q.settings.outcomeOfLater(o)
+		q.settle(s, d, q.env.outcomeOf(d, isFirst, o))
+		isFirst = false
 	}
 	s.held.sweep()
 }
@@ -185,7 +186,7 @@ func (q *Queue) settle(s *Session, d *Delivery, o Outcome) {
 
 // recall takes back the deliveries that a Cancel, Release or Withhold covers.
 func (q *Queue) recall(s *Session, c *Command) {
-	seen, after, outcome := c.N, c.N, c.Outcome
+	seen, after, isFirst := c.N, c.N, true
 	if c.Verb == Release {
 		after = 0
 	}
@@ -196,8 +197,8 @@ func (q *Queue) recall(s *Session, c *Command) {
 		case d.Number > seen:
 			q.settle(s, d, Return)
 		default:
-			q.settle(s, d, outcome)
-			outcome = q.settings.outcomeOfLater(outcome)
+			q.settle(s, d, q.env.outcomeOf(d, isFirst, c.Outcome))
+			isFirst = false
 		}
 	}
 	s.held.sweep()

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/drover-mq/drover/internal/base/version"
+
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/raft/cold"
@@ -255,6 +257,35 @@ func TestACrashKillsOnlyTheMessageThatCausesIt(t *testing.T) {
 		}
 	}
 	q.expectDead("5 delivery_limit")
+}
+
+// The worker takes its jobs in turn, and the fifth kills it.
+func TestByDefaultACrashWearsOutNoMessageBehindTheFirst(t *testing.T) {
+	for _, c := range []struct {
+		active      version.Number
+		limit       int64
+		dead, tries int
+	}{{version.Seventh, 2, 1, 3}, {version.Seventh, 0, 10, 1}, {version.Sixth, 2, 10, 3}} {
+		q := newWorkQueue(t, Settings{DeliveryLimit: LimitOf(c.limit), DeadLetter: true}, WorkRules{})
+		q.active = c.active
+		q.publish(make([]string, 14)...)
+		tries := 0
+		for q.Stats().Ready+q.Stats().Unacked > 0 {
+			q.do(Command{Verb: Consume, Consumer: 1, N: 10})
+			for d := range q.Session(1).Deliveries(0) {
+				if name := q.name(&d.Message); name != "5" {
+					q.settle(Ack, name)
+				} else {
+					q.do(Command{Verb: Release, Consumer: 1, N: q.Session(1).lastDelivery, Outcome: Crash})
+					tries++
+				}
+				break
+			}
+		}
+		if dead := int(q.Stats().Dead); dead != c.dead || tries != c.tries {
+			t.Errorf("%+v: %d messages are dead after %d crashes", c, dead, tries)
+		}
+	}
 }
 
 func TestARunComesBackInOrderAfterOnePause(t *testing.T) {

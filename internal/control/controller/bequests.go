@@ -29,7 +29,7 @@ func (bs *bequests) keep(s *meta.State, b *meta.Bequest) (isKept bool) {
 	if b == nil || len(b.Receipts) > meta.ReceiptsMax {
 		return false
 	}
-	client, isHolder := s.ClientOf(b.Owner)
+	client, isHolder := b.Client(s)
 	if !isHolder {
 		return false
 	}

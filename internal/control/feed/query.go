@@ -157,14 +157,17 @@ func (c *Client) Claim(claim meta.RoomClaim, done func(*meta.Grant, error)) {
 	ask(c, protocol.Request{Op: protocol.Claim, Claim: claim}, censusTimeout, done)
 }
 
-// RollCall says what this node has to do for MQTT's connections.
-func (c *Client) RollCall(q meta.RollQuery, done func(*meta.RollCall, error)) {
-	ask(c, protocol.Request{Op: protocol.RollCall, Roll: q}, callTimeout, done)
+// Devices is a Client with the questions about MQTT's connections.
+type Devices struct{ *Client }
+
+// RollCall says what this node has to do for them.
+func (d Devices) RollCall(q meta.RollQuery, done func(*meta.RollCall, error)) {
+	ask(d.Client, protocol.Request{Op: protocol.RollCall, Roll: q}, callTimeout, done)
 }
 
 // Bequeath leaves some receipts to the next connection of an MQTT client. They may be lost.
-func (c *Client) Bequeath(b meta.Bequest, done func()) {
-	ask(c, protocol.Request{Op: protocol.Bequeath, Bequest: &b}, censusTimeout, func(*bool, error) { done() })
+func (d Devices) Bequeath(b meta.Bequest, done func()) {
+	ask(d.Client, protocol.Request{Op: protocol.Bequeath, Bequest: &b}, censusTimeout, func(*bool, error) { done() })
 }
 
 // Retained returns one page of MQTT's retained messages.

@@ -153,7 +153,7 @@ func (c DeleteExchange) apply(s *State) (Result, *Error) {
 	case x == nil:
 		return Result{}, nil
 	case c.AfterGrace:
-		return Result{Changed: s.endGrace(x, c.AsOf)}, nil
+		return Result{Changed: x.endGrace(s, c.AsOf)}, nil
 	case slices.ContainsFunc(standardExchanges, func(e Exchange) bool { return e.Name == c.Name }):
 		return Result{}, Errorf(Refused, "deletion of system exchange '%s' in vhost '%s' not allowed", c.Name, c.VHost)
 	case c.IfUnused && x.bindings.Len() > 0:
@@ -404,7 +404,7 @@ func (s *State) unbindAll(v *vhost, to destination, late bool) {
 			x := v.exchanges[source]
 			s.VHosts.unlinkAll(v, x, bySource[source])
 			if late && x.Redeclared {
-				s.spare(x)
+				x.spare(s)
 			} else if s.dropIfDeserted(v, x) {
 				gone = append(gone, destination{x.Name, true})
 			}

@@ -16,10 +16,10 @@ type Bequest struct {
 	Receipts []Receipt
 }
 
-// ClientOf returns the client ID that a connection holds, if it holds one.
-func (s *State) ClientOf(o Owner) (_ Name, isHolder bool) {
-	if !s.devices.holds(o) {
+// Client returns the client ID that its connection holds, if that holds one.
+func (b *Bequest) Client(s *State) (_ Name, isHolder bool) {
+	if !s.devices.holds(b.Owner) {
 		return Name{}, false
 	}
-	return s.devices.presenceOf(o).Client, true
+	return s.devices.presenceOf(b.Owner).Client, true
 }

@@ -23,7 +23,7 @@ import (
 const SparedFor = 8 * time.Minute
 
 // spare begins that wait, if the exchange has just lost its last binding.
-func (s *State) spare(x *exchange) {
+func (x *exchange) spare(s *State) {
 	if s.Upgrade.Active >= version.Seventh && x.bindings.Len() == 0 {
 		x.SparedAt = s.VHosts.Routes
 		s.changes.Deserted = append(s.changes.Deserted, x.endOfGrace())
@@ -37,7 +37,7 @@ func (x *exchange) endOfGrace() DeleteExchange {
 }
 
 // endGrace reports whether the exchange has gone. A delayed one first passes on its messages.
-func (s *State) endGrace(x *exchange, sparedAt uint64) bool {
+func (x *exchange) endGrace(s *State, sparedAt uint64) bool {
 	if !x.isInGrace() || x.SparedAt != sparedAt {
 		return false
 	}

@@ -6,11 +6,15 @@ package flat
 
 import (
 	"iter"
+	"math/bits"
 	"slices"
 )
 
 // chunkItems bounds what one change has to move or copy.
 const chunkItems = 256
+
+// expectedBytesMax keeps one large item from making Expect reserve much.
+const expectedBytesMax = 16
 
 // Key is what orders the items.
 type Key interface{ ~uint32 | ~uint64 }
@@ -108,13 +112,11 @@ func (c *chunk[K, V]) remove(i int) {
 }
 
 // lowerBound returns the place of the first key that is at least the given one.
+// It has no branch that depends on the keys, since the processor would guess half of those wrong.
 func lowerBound[K Key](keys []K, key K) (i int) {
-	for end := len(keys); i < end; {
-		if middle := int(uint(i+end) / 2); keys[middle] < key {
-			i = middle + 1
-		} else {
-			end = middle
-		}
+	for left := len(keys); left > 0; left /= 2 {
+		_, isBelow := bits.Sub64(uint64(keys[i+left/2]), uint64(key), 0)
+		i += (left - left/2) & -int(isBelow)
 	}
 	return i
 }
@@ -188,6 +190,9 @@ func (m *Map[K, V]) Add(key K) { m.Put(key, *new(V), nil) }
 // Put replaces or adds an item. It copies the bytes, which must not be another item's.
 func (m *Map[K, V]) Put(key K, value V, bytes []byte) {
 	m.beginChange()
+	if m.putAtEnd(key, value, bytes) {
+		return
+	}
 	c, i, found := m.search(key)
 	if found {
 		ch := m.own(c)
@@ -205,6 +210,39 @@ func (m *Map[K, V]) Put(key K, value V, bytes []byte) {
 		half := len(ch.keys) / 2
 		m.replace(c, c+1, ch.part(0, half, m.owner), ch.part(half, len(ch.keys), m.owner))
 	}
+}
+
+// putAtEnd is a short way to add a key that is above all others, as when a Map is filled in order. It reports whether the last chunk had room.
+func (m *Map[K, V]) putAtEnd(key K, value V, bytes []byte) bool {
+	c := len(m.chunks) - 1
+	if c < 0 || key <= m.lasts[c] {
+		return false
+	}
+	ch := m.chunks[c]
+	if ch.owner != m.owner || len(ch.keys) >= chunkItems || ch.ends == nil && len(bytes) > 0 {
+		return false
+	}
+	ch.keys, ch.values = append(grow(ch.keys, 1), key), append(grow(ch.values, 1), value)
+	if ch.ends != nil {
+		ch.bytes = append(grow(ch.bytes, len(bytes)), bytes...)
+		ch.ends = append(grow(ch.ends, 1), uint32(len(ch.bytes)))
+	}
+	m.lasts[c], m.len = key, m.len+1
+	return true
+}
+
+// Expect makes room for a Map that has just got its first items to have so many like them. It would otherwise grow in many small steps.
+func (m *Map[K, V]) Expect(items int) {
+	if len(m.chunks) != 1 {
+		return
+	}
+	m.beginChange()
+	ch := m.own(0)
+	more := max(min(items, chunkItems)-len(ch.keys), 0)
+	if ch.ends != nil {
+		ch.ends, ch.bytes = slices.Grow(ch.ends, more), slices.Grow(ch.bytes, more*min(len(ch.bytes)/len(ch.keys), expectedBytesMax))
+	}
+	ch.keys, ch.values = slices.Grow(ch.keys, more), slices.Grow(ch.values, more)
 }
 
 // makeRoomAtEnd returns the place for a key that is above all others.

@@ -25,16 +25,28 @@ func TestAMapAndItsFrozenCopiesEachActAsAMap(t *testing.T) {
 	for round := range 300 {
 		p := pairs[random.IntN(len(pairs))]
 		key, stride, deletes, bytesMax := random.Uint64N(3000), random.Uint64N(3), random.IntN(2) == 0, 1+9*random.IntN(2)
+		at := p.m.Cursor()
 		for range random.IntN(2000) {
 			if key += stride; stride == 0 {
 				key = random.Uint64N(3000)
 			}
-			if deletes {
+			old, has := p.want[key]
+			if item, found := at.Get(key); found != has || (wanted{item.Value, string(item.Bytes)}) != old {
+				t.Fatalf("a cursor has the wrong item for %d", key)
+			}
+			switch {
+			case deletes:
 				p.m.Delete(key)
 				delete(p.want, key)
-			} else {
+			case has && round%3 == 0:
+				p.want[key] = wanted{round, old.bytes}
+				at.SetValue(key, round)
+			default:
 				p.want[key] = wanted{round, strings.Repeat(string(rune('a'+random.IntN(26))), random.IntN(bytesMax))}
 				p.m.Put(key, round, []byte(p.want[key].bytes))
+			}
+			if p.m.Len() == 1 {
+				p.m.Expect(100)
 			}
 		}
 		if round%50 == 10 {

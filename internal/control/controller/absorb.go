@@ -17,9 +17,9 @@ type absorber struct {
 	from   *node
 	report *meta.Report
 
-	// The last step that was worked out, and the class that it leads to.
-	step step
-	next int32
+	// The last step that was worked out, and what it means.
+	step    step
+	meaning meaning
 	// removals are for the seats whose copy on that node is proved to have been removed.
 	removals []protocol.SeatRemoval
 }
@@ -30,6 +30,16 @@ type step struct {
 	class   int32 // or unheardClass
 	news    news
 	offset  uint64 // see generationOffset
+}
+
+// meaning is what a report means for the queues of one step.
+type meaning struct {
+	known *view // their class before it
+	// isRemoved says that the sender's copy is no longer a member.
+	isRemoved, isNews, needsTrack bool
+	// next is the class that it leads to, once that has been needed.
+	next    int32
+	hasNext bool
 }
 
 const (
@@ -87,17 +97,17 @@ func (a *absorber) leaveGroup() {
 // A member that is unheard has unheardClass. There is nothing for a queue that has a track, or is in no group.
 func (a *absorber) find(id ident.Group) (r flat.Item[row], q *meta.Queue, found bool) {
 	if a.g != nil {
-		if r, found = a.g.rows.Get(id); found {
+		if r, found = a.rows.Get(id); found {
 			return r, nil, true
 		}
 	}
-	if q = a.tr.state.Queues.Like(id); !q.IsGrouped() {
+	if q = a.like(id); !q.IsGrouped() {
 		return r, nil, false
 	}
 	if a.g == nil || a.g.record.Group != q.Shared.Group {
 		a.leaveGroup()
-		a.g = a.tr.groups.Get(q.Shared.Group)
-		if r, found = a.g.rows.Get(id); found {
+		a.rowEditor = a.tr.editorOf(a.tr.groups.Get(q.Shared.Group))
+		if r, found = a.rows.Get(id); found {
 			return r, q, true
 		}
 	}
@@ -112,54 +122,63 @@ func (a *absorber) take(seat meta.ListedSeat) bool {
 	if !found {
 		return false
 	}
-	known, offset := &noView, uint64(0)
-	if old.Value.class == unheardClass {
-		offset = generationOffset(q)
+	s := step{isKnown: true, class: old.Value.class, news: newsIn(report, report.Term+seat.Term, old.Value.term, old.Value.version)}
+	if s.class == unheardClass {
+		s.offset = generationOffset(q)
 	} else {
-		known, offset = a.g.classes[old.Value.class].view, a.g.classes[old.Value.class].offset
+		s.offset = a.g.classes[s.class].offset
 	}
-	n := newsIn(report, report.Term+seat.Term, old.Value.term, old.Value.version)
-	isRemoved := a.sender().isRemovedBy(known.config)
-	switch {
-	case isRemoved && (!report.IsOfShelf() || n.isNewer), report.Leading && !n.leads:
-		return false
-	case !isRemoved && report.Replica != 0 && !a.g.record.IsHeldBy(a.from.ID):
+	if s != a.step {
+		a.step, a.meaning = s, a.meaningOf(s)
+	}
+	if a.meaning.needsTrack || a.meaning.isNews && !a.advance(q, &old, &seat) {
 		return false
 	}
-	isNews := report.Leaderless || known.isChangedBy(a.from.ID, report, n)
-	if isNews && !a.advance(q, old, seat, step{true, old.Value.class, n, offset}) {
-		return false
-	}
-	if isRemoved {
-		a.remove(id, old.Value.version, offset, known.config)
+	if a.meaning.isRemoved {
+		a.remove(id, old.Value.version, s.offset, a.meaning.known.config)
 	}
 	return true
+}
+
+func (a *absorber) meaningOf(s step) meaning {
+	known, report := &noView, a.report
+	if s.class != unheardClass {
+		known = a.g.classes[s.class].view
+	}
+	m := meaning{known: known, isRemoved: a.sender().isRemovedBy(known.config), isNews: report.Leaderless || known.isChangedBy(a.from.ID, report, s.news)}
+	if m.isRemoved {
+		m.needsTrack = !report.IsOfShelf() || s.news.isNewer
+	} else {
+		m.needsTrack = report.Replica != 0 && !a.g.record.IsHeldBy(a.from.ID)
+	}
+	m.needsTrack = m.needsTrack || report.Leading && !s.news.leads
+	return m
 }
 
 func (a *absorber) sender() holder { return holder{a.from.ID, a.report.Replica} }
 
-// advance gives a queue its next row, and reports whether a row is enough.
-func (a *absorber) advance(q *meta.Queue, old flat.Item[row], seat meta.ListedSeat, s step) bool {
+// advance gives a queue of the present step its next row, and reports whether a row is enough.
+func (a *absorber) advance(q *meta.Queue, old *flat.Item[row], seat *meta.ListedSeat) bool {
+	s, m := &a.step, &a.meaning
 	lags := s.class == unheardClass && (a.report.Lags || seat.Revision < q.SettingsSince.Latest())
 	if lags || a.needsAttention(old.Value, seat, s.offset) {
 		return false
 	}
-	if s != a.step {
-		a.step, a.next = s, a.classAfter(s)
+	if !m.hasNext {
+		m.next, m.hasNext = a.classAfter(*s), true
 	}
-	if a.next == needsTrack {
+	if m.next == needsTrack {
 		return false
 	}
-	a.putRow(seat.Group, q, old, seat, s.news)
+	a.putRow(q, old, seat)
 	return true
 }
 
-func (a *absorber) putRow(id ident.Group, q *meta.Queue, old flat.Item[row], seat meta.ListedSeat, n news) {
-	next := old
-	if next.Value.class = a.next; n.isNewer {
+func (a *absorber) putRow(q *meta.Queue, old *flat.Item[row], seat *meta.ListedSeat) {
+	next, n := *old, a.step.news
+	if next.Value.class = a.meaning.next; n.isNewer {
 		next.Value.version = a.report.Config.Version
 	}
-	var scratch [figuresBytesMax]byte
 	switch {
 	case n.leads && a.report.IsOfShelf():
 		next.Value.term, next.Value.form, next.Bytes = a.report.Term+seat.Term, atRest, seat.Figures
@@ -170,17 +189,16 @@ func (a *absorber) putRow(id ident.Group, q *meta.Queue, old flat.Item[row], sea
 		f := old.Value.form.read(old.Bytes)
 		f.takeFromLeader(a.report, a.tr.loop.Now())
 		next.Value.term = a.report.Term
-		next.Value.form, next.Bytes = appendFigures(scratch[:0], &f)
+		next.Value.form, next.Bytes = appendFigures(a.tr.scratch[:0], &f)
 	}
 	if old.Value.class == unheardClass {
-		a.put(id, q, nil, next)
-	} else {
-		a.put(id, q, &old, next)
+		old = nil
 	}
+	a.put(seat.Group, q, old, next)
 }
 
 // needsAttention reports whether the queue has ended, or shows that its record lacks something.
-func (a *absorber) needsAttention(old row, seat meta.ListedSeat, offset uint64) bool {
+func (a *absorber) needsAttention(old row, seat *meta.ListedSeat, offset uint64) bool {
 	r, term := a.report, a.report.Term+seat.Term
 	if r.Sealed || !r.Leading {
 		return r.Sealed

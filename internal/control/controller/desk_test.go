@@ -24,11 +24,14 @@ const deskNodes, deskRacks = 48, 6
 // desk is one real controller, to which a test hands entries and reports. The other nodes are only records, so a
 // catalog can be far larger than in the rig. It is the controller's Group, and commits nothing that is proposed.
 type desk struct {
-	t       testing.TB
-	world   *virtual.World
-	m       *Machine
-	nodes   []ident.Node
-	leading bool
+	t     testing.TB
+	world *virtual.World
+	m     *Machine
+	// firsts has the first cell of each machine, and nodes the cells that take queues.
+	firsts, nodes []ident.Node
+	leading       bool
+	// proposed has the entries that commitAll has yet to apply.
+	proposed [][]byte
 	// placements, unless it is zero, is how many placement groups declare fills.
 	placements int
 	// shelved has the members of each placement group reported together.
@@ -49,6 +52,10 @@ func (l deskLoop) After(d time.Duration, f func()) *loop.Timer {
 	return l.Loop.After(d, func() { l.d.timed(f) })
 }
 
+func (l deskLoop) Defer(f func()) { l.Loop.Defer(func() { l.d.timed(f) }) }
+
+func (l deskLoop) Go(work, done func()) { l.Loop.Go(work, func() { l.d.timed(done) }) }
+
 func newDesk(t testing.TB) *desk {
 	d := &desk{t: t, world: virtual.NewWorld(1), timed: func(turn func()) { turn() }}
 	l := d.world.NewLoop()
@@ -65,17 +72,83 @@ func newDesk(t testing.TB) *desk {
 		}
 		d.nodes = append(d.nodes, n.ID)
 	}
+	d.firsts = d.nodes
 	return d
 }
 
-func (d *desk) Config() member.Config  { return member.Initial(d.nodes[:1]) }
+func (d *desk) Config() member.Config  { return member.Initial(d.firsts[:1]) }
 func (d *desk) Term() uint64           { return 1 }
 func (d *desk) IsUpToDate() bool       { return true }
 func (d *desk) Leading() bool          { return d.leading }
 func (d *desk) Leader() ident.Node     { return 0 }
-func (d *desk) Propose([]byte) error   { return nil }
 func (d *desk) Poke()                  {}
 func (d *desk) HandOver(ident.Replica) {}
+
+func (d *desk) Propose(entry []byte) error {
+	d.proposed = append(d.proposed, entry)
+	return nil
+}
+
+// commitAll applies what is proposed until something holds. It returns the number of entries.
+func (d *desk) commitAll(until func() bool) (entries int) {
+	for !until() {
+		if !d.world.RunUntil(time.Second, func() bool { return len(d.proposed) > 0 || until() }) {
+			d.t.Fatal("nothing more is proposed")
+		}
+		if len(d.proposed) > 0 {
+			entry := d.proposed[0]
+			d.proposed, entries = d.proposed[1:], entries+1
+			d.timed(func() { d.m.Apply(1, entry) })
+		}
+	}
+	return entries
+}
+
+// addRack adds as many machines as a rack has, each with some further cells.
+func (d *desk) addRack(rack string, further int) {
+	var added []ident.Node
+	for i := range deskNodes / deskRacks {
+		name := fmt.Sprint(rack, "n", i)
+		n := meta.Node{ID: ident.Node(d.world.Rand().Uint64()), Name: name, Addr: name, Rack: rack, Boot: 1, Versions: version.Supported}
+		d.apply(meta.Join{Node: n})
+		added = append(added, n.ID)
+	}
+	d.joinCells(added, further)
+}
+
+// addCells gives each machine further cells, which take its place in d.nodes. The first is then kept for the metadata.
+func (d *desk) addCells(further int) {
+	d.nodes = nil
+	d.joinCells(d.firsts, further)
+}
+
+func (d *desk) joinCells(machines []ident.Node, further int) {
+	for cell := range ident.Cell(further + 1) {
+		for _, first := range machines {
+			n, _ := d.m.state.Nodes.Get(first)
+			if cell == ident.FirstCell {
+				n.LastCell = ident.Cell(further)
+			} else {
+				n.ID, n.Cell, n.Addr = ident.NewNode(first.Machine(), d.world.Rand().Uint64()), cell, cell.Address(n.Addr)
+				d.nodes = append(d.nodes, n.ID)
+			}
+			d.apply(meta.Join{Node: n})
+		}
+	}
+}
+
+// subscribeAll has every node subscribe, and report its copies and a disk of which they take little.
+func (d *desk) subscribeAll() {
+	l := d.m.leader
+	for _, record := range d.m.state.Nodes.All() {
+		n := l.roster.nodes[record.ID]
+		l.publisher.openStream(n)
+		records, summaries := d.held(n.ID)
+		vitals := meta.Vitals{DiskBytes: 1 << 40, DiskFreeBytes: 1 << 39, DiskReserveBytes: 1 << 30}
+		d.report(n.ID, records, protocol.Reports{First: true, Last: true, Summaries: summaries, Vitals: vitals})
+	}
+	l.roster.informed = true // They send no heartbeats.
+}
 
 func (d *desk) apply(cmds ...meta.Command) {
 	entry := meta.Entry{Leap: 1 << 42}
@@ -107,7 +180,7 @@ func (d *desk) declare(count int) {
 		}
 		var members []ident.Node
 		for _, rack := range random.Perm(deskRacks)[:3] {
-			members = append(members, d.nodes[rack+deskRacks*random.IntN(deskNodes/deskRacks)])
+			members = append(members, d.nodes[rack+deskRacks*random.IntN(len(d.nodes)/deskRacks)])
 		}
 		if len(shared) < d.placements {
 			shared = append(shared, members)
@@ -178,8 +251,12 @@ func (d *desk) reportMoves() {
 func (d *desk) report(id ident.Node, records []*meta.Queue, whole protocol.Reports) {
 	const perBatch = 1000
 	sent := 0
-	for part := range slices.Chunk(records, perBatch) {
-		batch := protocol.Reports{Last: whole.Last && sent+len(part) == len(records)}
+	parts := slices.Collect(slices.Chunk(records, perBatch))
+	if len(parts) == 0 && whole.First {
+		parts = append(parts, nil)
+	}
+	for _, part := range parts {
+		batch := protocol.Reports{Last: whole.Last && sent+len(part) == len(records), Vitals: whole.Vitals}
 		if sent == 0 {
 			batch.First, batch.Summaries = whole.First, whole.Summaries
 		}

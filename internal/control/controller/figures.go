@@ -39,6 +39,14 @@ func appendFigures(b []byte, f *figures) (figuresForm, []byte) {
 }
 
 func (form figuresForm) read(b []byte) (f figures) {
+	if form.readCounts(&f, b); form == atRest || form == inTransit {
+		f.sample(time.Nanosecond) // So the first report after a wake has a rate.
+	}
+	return f
+}
+
+// readCounts is read for a caller that needs no meter. It takes zero figures.
+func (form figuresForm) readCounts(f *figures, b []byte) {
 	switch form {
 	case newborn:
 		f.counted = true
@@ -47,7 +55,6 @@ func (form figuresForm) read(b []byte) (f figures) {
 		if f.bytes, f.stats = meta.ReadFigures(b); form == inTransit {
 			f.bytesLeft = f.bytes
 		}
-		f.sample(time.Nanosecond) // So the first report after a wake has a rate.
 	case inUse:
 		r := wire.NewReader(b)
 		f.counted, f.bytesLeft, f.growthBytes, f.load, f.sampled = true, r.Int(), r.Int(), r.Int(), time.Duration(r.Int())
@@ -57,7 +64,6 @@ func (form figuresForm) read(b []byte) (f figures) {
 		f.depth = readMeter(r)
 		f.bytes, f.stats = meta.ReadFigures(r.Take(r.Len()))
 	}
-	return f
 }
 
 // demand is read for that part alone.

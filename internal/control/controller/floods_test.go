@@ -42,14 +42,18 @@ func TestNewQueuesShareTheirNodesOnlyInAStorm(t *testing.T) {
 
 func TestALongReportKeepsNoOtherNodeInTheLobby(t *testing.T) {
 	d := newDesk(t)
+	d.addCells(4)
 	d.lead()
 	l := d.m.leader
 	for _, id := range d.nodes {
 		l.lobby.enter(l.roster.nodes[id])
 	}
+	if rounds := len(d.nodes) / len(l.lobby.syncing); len(l.lobby.waiting) == 0 || rounds > 3 {
+		t.Errorf("%d of %d nodes are let in at once", len(l.lobby.syncing), len(d.nodes))
+	}
 	for i, id := range d.nodes {
 		n := l.roster.nodes[id]
-		if !n.subscribed() || len(l.lobby.syncing) > syncingMax {
+		if !n.subscribed() || len(l.lobby.syncing) > l.lobby.syncingMax() {
 			t.Fatalf("node %d is subscribed: %t, and %d have yet to begin their reports", i, n.subscribed(), len(l.lobby.syncing))
 		}
 		l.takeReports(n, &protocol.Reports{Stream: n.id, First: true}, l.loop.Now())
@@ -162,8 +166,8 @@ func TestQuestionsAboutUnreportedQueuesLeaveNoTracks(t *testing.T) {
 func TestNodesThatAreStillStartingGetTheirGroupsQuicklyFromASecondLeader(t *testing.T) {
 	turns := func(knownGroups int, isRejoining bool) (count int) {
 		d := newDesk(t)
-		d.placements = 400
-		d.declare(20_000)
+		d.nodes, d.placements, d.unbound = d.nodes[:deskRacks], 400, true
+		d.declare(24_000)
 		d.lead()
 		tr := d.m.leader.tracker
 		for _, id := range d.nodes {
@@ -172,7 +176,7 @@ func TestNodesThatAreStillStartingGetTheirGroupsQuicklyFromASecondLeader(t *test
 			tr.onReports(tr.roster.nodes[id], &first, tr.loop.Now())
 		}
 		for ; len(tr.owedNodes) > 0; count++ {
-			tr.sendMembersPart()
+			tr.takeOwed()
 		}
 		return count
 	}

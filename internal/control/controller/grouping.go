@@ -64,19 +64,19 @@ type surveyedGroup struct {
 	parts []alike
 }
 
-func (s survey) groups() []surveyedGroup {
-	if len(s.views.groups) == 0 {
+func (f frozenViews) surveyGroups() []surveyedGroup {
+	if len(f.groups) == 0 {
 		return nil
 	}
 	tracked := map[ident.Group][]alike{}
-	for _, v := range s.views.trackedQueues() {
+	for _, v := range f.trackedQueues() {
 		if v.record.IsGrouped() {
 			tracked[v.record.Shared.Group] = append(tracked[v.record.Shared.Group], single(v))
 		}
 	}
-	groups := make([]surveyedGroup, len(s.views.groups))
-	for i, g := range s.views.groups {
-		groups[i] = surveyedGroup{g, slices.AppendSeq(tracked[g.record.Group], g.allAlike(s.views.records))}
+	groups := make([]surveyedGroup, len(f.groups))
+	for i, g := range f.groups {
+		groups[i] = surveyedGroup{g, slices.AppendSeq(tracked[g.record.Group], g.allAlike(f.records))}
 	}
 	return groups
 }

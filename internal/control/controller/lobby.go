@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	// syncingMax is how many nodes may be starting their subscriptions at once.
-	syncingMax = 16
+	// So many nodes may be starting their subscriptions at once that they are sent syncingRecordsMax records of nodes, and syncingMin
+	// in any case. Each takes a round trip, and a new leader can neither plan nor answer for the cluster before the last.
+	syncingRecordsMax, syncingMin = 20_000, 16
 	// syncPatience is how long one that does not report keeps its place.
 	syncPatience = 500 * time.Millisecond
 )
@@ -35,7 +36,7 @@ func (l *lobby) admit() {
 	l.syncing = slices.DeleteFunc(l.syncing, func(n *node) bool {
 		return n.reported || n.missing != nil || !n.subscribed() || now-n.admittedAt > syncPatience
 	})
-	for len(l.waiting) > 0 && len(l.syncing) < syncingMax {
+	for len(l.waiting) > 0 && len(l.syncing) < l.syncingMax() {
 		n := l.waiting[0]
 		l.waiting, n.waitsInLobby = l.waiting[1:], false
 		if !n.Down {
@@ -44,3 +45,5 @@ func (l *lobby) admit() {
 		}
 	}
 }
+
+func (l *lobby) syncingMax() int { return max(syncingRecordsMax/len(l.state.Nodes.All()), syncingMin) }

@@ -13,9 +13,11 @@ import (
 // group's members. That is how it catches up after a restart or a lost message. It is sent those of a group that is moving to it unasked.
 
 const (
-	// membersPerTurn take about two milliseconds to pack. membersPause leaves the loop to others.
+	// membersPerTurn take about a millisecond to pack, and two to unpack. More are packed off the loop, and a node gets no more from one batch.
 	membersPerTurn = 1536
-	membersPause   = 500 * time.Microsecond
+	// membersPerBatch take the loop a few milliseconds to send. membersPause leaves it to others.
+	membersPerBatch = 32 << 10
+	membersPause    = 500 * time.Microsecond
 	// A node that has just started gets them startingFactor times as fast. It serves no queue without them, so no client feels that.
 	startingFactor = 4
 )
@@ -58,42 +60,103 @@ func (tr *tracker) oweMembers(n *node, group ident.Group) {
 	if !slices.Contains(tr.owedNodes, n) {
 		tr.owedNodes = append(tr.owedNodes, n)
 	}
-	if !tr.membersTimer.Pending() {
+	if !tr.membersTimer.Pending() && !tr.isPacking {
 		tr.membersTimer = tr.after(0, tr.sendMembersPart)
 	}
 }
 
-// sendMembersPart serves the nodes in turn, one group at a time.
+// sendMembersPart packs and sends the next batch. Only one is on its way at a time.
 func (tr *tracker) sendMembersPart() {
-	for left := membersPerTurn; left > 0 && len(tr.owedNodes) > 0; {
-		n := tr.owedNodes[0]
-		tr.owedNodes = tr.owedNodes[1:]
-		if len(n.owed) > 0 { // A new subscription starts with none.
-			cost := tr.sendMembers(n, n.owed[0])
-			if n.isStarting {
-				cost /= startingFactor
-			}
-			left, n.owed, tr.owedNodes = left-cost, n.owed[1:], append(tr.owedNodes, n)
+	batch, members := tr.takeOwed()
+	send := func() {
+		for _, p := range batch {
+			tr.sendMembers(p)
 		}
-		n.isStarting = n.isStarting && len(n.owed) > 0
+		if tr.isPacking = false; len(tr.owedNodes) > 0 {
+			tr.membersTimer = tr.after(membersPause, tr.sendMembersPart)
+		}
 	}
-	if len(tr.owedNodes) > 0 {
-		tr.membersTimer = tr.after(membersPause, tr.sendMembersPart)
+	if members <= membersPerTurn {
+		send()
+		return
 	}
+	frozen := tr.state.Queues.FreezeMembers(tr.state.Upgrade)
+	tr.isPacking = true
+	tr.offLoop(func() {
+		for _, p := range batch {
+			p.packed = frozen.Pack(p.members)
+		}
+	}, send)
 }
 
-// sendMembers returns its cost, in members.
-func (tr *tracker) sendMembers(n *node, id ident.Group) int {
+// takeOwed serves the nodes in turn, one group at a time. It returns the work, in members.
+func (tr *tracker) takeOwed() (batch []*parcel, members int) {
 	const messageCost = 16
-	g, known := new(meta.PlacementGroup), tr.groups.Get(id)
-	if known != nil {
-		g = tr.state.Queues.PlacementGroup(id)
+	given, served := map[*node]int{}, []*node(nil)
+	for members < membersPerBatch && len(tr.owedNodes) > 0 {
+		n := tr.owedNodes[0]
+		if tr.owedNodes = tr.owedNodes[1:]; len(n.owed) == 0 { // A new subscription starts with none.
+			n.isStarting = false
+			continue
+		}
+		p := tr.parcelFor(n, n.owed[0])
+		cost := messageCost + len(p.members)
+		if batch, members, n.owed = append(batch, p), members+cost, n.owed[1:]; n.isStarting {
+			cost /= startingFactor
+		}
+		given[n] += cost
+		switch n.isStarting = n.isStarting && len(n.owed) > 0; {
+		case len(n.owed) == 0:
+		case given[n] < membersPerTurn:
+			tr.owedNodes = append(tr.owedNodes, n)
+		default:
+			served = append(served, n)
+		}
 	}
-	packed := tr.state.Queues.PackMembers(id)
+	tr.owedNodes = append(tr.owedNodes, served...)
+	return batch, members
+}
+
+// parcel is the members of one group, on their way to some nodes.
+type parcel struct {
+	group    ident.Group
+	to       []subscriber
+	members  []ident.Group
+	checksum uint64
+	packed   []byte // nil unless they were packed off the loop
+}
+
+// subscriber is a node in one of its subscriptions.
+type subscriber struct {
+	*node
+	streamID uint64
+}
+
+func (tr *tracker) parcelFor(n *node, id ident.Group) *parcel {
+	p := &parcel{group: id}
+	if g := tr.state.Queues.PlacementGroup(id); g != nil {
+		p.members, p.checksum = g.MemberIDs(), g.Checksum()
+	}
 	for _, to := range append(tr.takeFellowStarters(n, id), n) {
-		tr.publisher.sendMembers(to, &protocol.GroupMembers{Group: id, Record: g.Record, Packed: packed, Leads: known != nil && known.isLedBy(to.ID)})
+		p.to = append(p.to, subscriber{to, to.id})
 	}
-	return messageCost + g.Len()
+	return p
+}
+
+// sendMembers sends a group as it is now. If a member has changed since the group was packed, it is packed again.
+func (tr *tracker) sendMembers(p *parcel) {
+	g, known := new(meta.PlacementGroup), tr.groups.Get(p.group)
+	if known != nil {
+		g = tr.state.Queues.PlacementGroup(p.group)
+	}
+	if p.packed == nil || g.Checksum() != p.checksum {
+		p.packed = tr.state.Queues.PackMembers(p.group, tr.state.Upgrade)
+	}
+	for _, to := range p.to {
+		if to.id == to.streamID {
+			tr.publisher.sendMembers(to.node, &protocol.GroupMembers{Group: p.group, Record: g.Record, Packed: p.packed, Leads: known != nil && known.isLedBy(to.ID)})
+		}
+	}
 }
 
 // takeFellowStarters returns the other starting nodes that are owed a group, which they no longer are.
@@ -103,8 +166,9 @@ func (tr *tracker) takeFellowStarters(n *node, id ident.Group) (fellows []*node)
 	if !n.isStarting || known == nil {
 		return nil
 	}
-	for _, other := range tr.owedNodes {
-		if other == n || !other.isStarting || !known.record.IsHeldBy(other.ID) {
+	for _, holder := range known.record.Holders() {
+		other := tr.roster.nodes[holder]
+		if other == nil || other == n || !other.isStarting {
 			continue
 		}
 		if i := slices.Index(other.owed, id); i >= 0 {

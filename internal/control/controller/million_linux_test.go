@@ -115,7 +115,7 @@ func BenchmarkMillionQueues(b *testing.B) {
 		})
 		phase("drain-members", func() {
 			for _, c := range changes {
-				d.timed(func() { l.state.Queues.PackMembers(c.Group) })
+				d.timed(func() { l.state.Queues.PackMembers(c.Group, l.state.Upgrade) })
 			}
 		})
 		phase("drain-reports", d.reportMoves)
@@ -132,6 +132,66 @@ func BenchmarkMillionQueues(b *testing.B) {
 	}
 }
 
+// BenchmarkMovingAMillionQueues times each end of the transfer of such a catalog to a new voter.
+func BenchmarkMovingAMillionQueues(b *testing.B) {
+	d := newDesk(b)
+	d.placements, d.unbound = *benchGroups, !*benchBound
+	d.declare(*benchQueues)
+	var parts [][]byte
+	b.Run("encode", func(b *testing.B) {
+		for b.Loop() {
+			parts = nil
+			for next, isLast := d.m.state.Freeze().Parts(), false; !isLast; {
+				var part []byte
+				part, isLast = next(256 << 10)
+				parts = append(parts, part)
+			}
+		}
+		b.ReportMetric(float64(len(slices.Concat(parts...)))/1e6, "MB")
+	})
+	b.Run("decode", func(b *testing.B) {
+		for b.Loop() {
+			decoder := meta.NewDecoder()
+			for _, part := range parts {
+				decoder.Add(part)
+			}
+			if _, err := decoder.State(); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+}
+
+// BenchmarkPlanningARack plays the leader's part when a rack of machines with five cells is replaced, up to the last member that it sends.
+func BenchmarkPlanningARack(b *testing.B) {
+	for b.Loop() {
+		d := newDesk(b)
+		d.addCells(4)
+		d.placements, d.shelved, d.unbound = 2*groupsPerNode*len(d.m.state.Nodes.All()), true, true
+		d.declare(*benchQueues)
+		d.addRack("r6", 4)
+		var turns turnTimes
+		d.timed = turns.add
+		phase := func(name string, work func()) {
+			runtime.GC()
+			turns = turnTimes{}
+			b.ReportMetric(cpuTime(work).Seconds()*1e3, name+"-ms")
+			b.ReportMetric(turns.total.Seconds()*1e3, name+"-loop-ms")
+			b.ReportMetric(turns.longest.Seconds()*1e3, name+"-turn-ms")
+		}
+		d.lead()
+		phase("reports", d.subscribeAll)
+		l := d.m.leader
+		phase("drain", func() {
+			d.apply(meta.Drain{Selection: meta.Selection{Racks: []string{"r5"}}})
+			b.ReportMetric(float64(d.commitAll(func() bool { return l.planner.upToDate() && len(l.tracker.owedNodes) == 0 && !l.tracker.isPacking })), "entries")
+		})
+		b.ReportMetric(float64(l.tracker.pending), "moves")
+		phase("ends", d.reportMoves)
+		phase("sync", d.reportAll)
+	}
+}
+
 type turnTimes struct{ total, longest time.Duration }
 
 func (t *turnTimes) add(turn func()) {
@@ -145,7 +205,7 @@ func (d *desk) nodeBytesPerQueue() float64 {
 	var groupOf flat.Map[ident.Group, ident.Group]
 	before := heapBytes()
 	for _, group := range d.m.state.Queues.Held(d.nodes[3]) {
-		members, _ := meta.UnpackMembers(d.m.state.Queues.PackMembers(group))
+		members, _ := meta.UnpackMembers(d.m.state.Queues.PackMembers(group, d.m.state.Upgrade))
 		for _, id := range members.IDs() {
 			members.Like(id)
 			groupOf.Put(id, group, nil)

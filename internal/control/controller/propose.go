@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/raft/member"
@@ -82,6 +83,17 @@ func (pr *proposer) scheduleEntry() {
 // serves queues, whose confirms wait while it applies one. But an entry costs a
 // message to each node concerned, so a larger cluster needs larger ones.
 func (pr *proposer) groupsPerEntry() int { return max(150, 2*len(pr.state.Nodes.All())) }
+
+// placementsPerEntry is groupsPerEntry for a plan that somebody waits for. Each entry costs it a round trip and a sync,
+// so loops without clients take large ones, which hold them for about as long as those do. See journal/the-metadata-in-a-drain.md.
+func (pr *proposer) placementsPerEntry() int {
+	const withoutClients = 4096
+	servesClients := func(id ident.Node) bool { n, _ := pr.state.Nodes.Get(id); return !n.IsBare() }
+	if slices.ContainsFunc(pr.voters(), servesClients) {
+		return pr.groupsPerEntry()
+	}
+	return max(withoutClients, pr.groupsPerEntry())
+}
 
 func (pr *proposer) settle(s meta.Settlement) {
 	pr.settling = append(pr.settling, s)

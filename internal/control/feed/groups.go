@@ -122,13 +122,13 @@ func (p *placementGroups) dropGroup(g *heldGroup) {
 }
 
 // takeGroup takes a change of a placement group's record.
-func (c *Client) takeGroup(change protocol.GroupChange) {
-	g := c.groups.Get(change.Record.Group)
-	if g == nil || g.members.Checksum() != change.Checksum {
-		c.doubted = append(c.doubted, change.Record.Group)
+func (c *Client) takeGroup(record *meta.Queue, checksum uint64) {
+	g := c.groups.Get(record.Group)
+	if g == nil || g.members.Checksum() != checksum {
+		c.doubted = append(c.doubted, record.Group)
 		return
 	}
-	g.record = change.Record
+	g.record = record
 	c.followSoon(g, 0)
 }
 

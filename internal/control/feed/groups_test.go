@@ -42,7 +42,7 @@ func TestNoPlacementIsDerivedForAQueueThatMayHaveLeftItsGroup(t *testing.T) {
 	// The node misses that one has left, and then the group moves.
 	moved, stayers := &meta.Queue{Group: groupID, Revision: 2, Generation: 2, Settled: 1, Desired: []ident.Node{mesh.Self(), 7, 8}}, new(meta.Members)
 	stayers.Put(member(stayer))
-	c.takeGroup(protocol.GroupChange{Record: moved, Checksum: stayers.Checksum()})
+	c.takeGroup(moved, stayers.Checksum())
 	world.RunFor(time.Second)
 	asked := c.takeSummaries(false)
 	c.takeMembers(&protocol.GroupMembers{Group: groupID, Record: moved, Packed: stayers.Pack()})

@@ -74,8 +74,9 @@ func (q *Queue) asShared() Shared { return Shared{q.Group, q.Revision, q.Generat
 
 // PlacementGroup is a placement group as the metadata has it.
 type PlacementGroup struct {
-	Record   *Queue
-	members  flat.Set[ident.Group]
+	Record *Queue
+	// members has a copy of each one's slot. Their records lie far apart, so a pass over those would wait for memory at each.
+	members  flat.Map[ident.Group, slot]
 	checksum uint64
 }
 
@@ -88,9 +89,9 @@ func (g *PlacementGroup) Checksum() uint64 { return g.checksum }
 // MemberIDs returns the members in order.
 func (g *PlacementGroup) MemberIDs() []ident.Group { return g.members.Keys() }
 
-func (g *PlacementGroup) add(id ident.Group, like *Queue) {
+func (g *PlacementGroup) add(id ident.Group, like *Queue, s slot) {
 	g.checksum += like.memberHash(id)
-	g.members.Add(id)
+	g.members.Put(id, s, nil)
 }
 
 // memberHash is what a record adds to a checksum. It takes the ID apart, since Like leaves that out.

@@ -305,16 +305,27 @@ func (x *exchange) isTopic() bool { return x.declaration().RoutingType() == "top
 
 // weight counts the metadata's record and a leaseholder's index, which may be on one node.
 func (b *storedBinding) weight(source Name, isTopic bool) weight {
-	args, names := must(decodeArguments(b.arguments)), int64(len(source.Name)+len(b.destination)+len(b.key))
-	memory := bindingBytes + 2*names + 3*args.MemoryBytes()
+	return b.withNames(namelessWeight(source, b.arguments), isTopic)
+}
+
+// namelessWeight is what a binding weighs without its destination and its key.
+func namelessWeight(source Name, arguments []byte) weight {
+	args, name := must(decodeArguments(arguments)), int64(len(source.Name))
+	encoded := encodedBytes(encodedItemBytes, args, source.VHost) + name
+	return weight{recordBytes: bindingBytes + 2*name + 3*args.MemoryBytes(), encodedBytes: encoded, savedBytes: encoded - encodedBytes(packedBindingBytes, args)}
+}
+
+// withNames adds those two to a namelessWeight.
+func (b *storedBinding) withNames(w weight, isTopic bool) weight {
+	names := int64(len(b.destination) + len(b.key))
+	w.recordBytes, w.encodedBytes = w.recordBytes+2*names, w.encodedBytes+names
 	if isTopic {
-		memory += topicWordBytes * int64(bytes.Count(b.key, []byte(".")))
+		w.recordBytes += topicWordBytes * int64(bytes.Count(b.key, []byte(".")))
 	}
-	encoded, packed := encodedBytes(encodedItemBytes, args, source.VHost)+names, encodedBytes(packedBindingBytes, args)+int64(len(b.key))
-	if b.toExchange {
-		packed += int64(len(b.destination))
+	if !b.toExchange {
+		w.savedBytes += int64(len(b.destination))
 	}
-	return weight{recordBytes: memory, encodedBytes: encoded, savedBytes: encoded - packed}
+	return w
 }
 
 // policyWeight allows for the longest name of a vhost, which a compiled policy does not have.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/drover-mq/drover/internal/amqp"
@@ -74,10 +75,70 @@ func TestPackingKeepsEveryFieldOfRecordsAndBindings(t *testing.T) {
 		wantBindings = append(wantBindings, *b)
 	}
 	slices.SortFunc(want, func(a, b *Queue) int { return cmp.Compare(a.Group, b.Group) })
-	in := wire.NewReader((&catalog{bindings: []*bindingSet{&bindings}}).appendPacked(nil, &records))
-	gotRecords, gotBindings := unpack(in, []Exchange{{VHost: "/", Name: "x"}})
-	if in.Err() != nil || !reflect.DeepEqual(gotRecords, want) || !reflect.DeepEqual(gotBindings, wantBindings) {
-		t.Errorf("they came back changed (%v)", in.Err())
+	for _, isTerse := range []bool{false, true} {
+		p := newPacker(&records, isTerse)
+		in := wire.NewReader(p.appendBindings(p.appendRecords(nil, records.IDs()), &bindings))
+		gotRecords, gotBindings := unpack(in, []Exchange{{VHost: "/", Name: "x"}})
+		if in.Err() != nil || !reflect.DeepEqual(gotRecords, want) || !reflect.DeepEqual(gotBindings, wantBindings) {
+			t.Errorf("terse %v: they came back changed (%v)", isTerse, in.Err())
+		}
+	}
+}
+
+// groupedAndBound has queues in a few placement groups, whose names and keys are of many shapes.
+func groupedAndBound(t *testing.T, count int, name func(i int) string) fixture {
+	f := newFixture(t, 5)
+	for i := range count {
+		declare := Request{Command: must(EncodeCommand(declarationOn(name(i), ident.Node(1+i%3), 4, 5)))}
+		must(f.Apply(Entry{GroupSizeMax: 64, Requests: []Request{declare}}))
+		f.ok(Bind{Binding: Binding{VHost: "/", Source: "amq.direct", Destination: name(i), Key: []string{name(i), "", name(i / 2), name(i)}[i%4]}})
+	}
+	return f
+}
+
+func TestTerseNamesAndKeysComeBackWhateverTheyShare(t *testing.T) {
+	f := groupedAndBound(t, 255, func(i int) string {
+		return []string{strings.Repeat("n", 1+i), strings.Repeat("n", 254) + string(rune('a'+i%26)), fmt.Sprint(i)}[i%3]
+	})
+	for _, bytes := range []int{1, 300, 1 << 20} {
+		checkParts(t, f.State, bytes)
+	}
+}
+
+func TestAMemberAndItsBindingTakeFewBytesBeyondWhatIsNewInTheirNames(t *testing.T) {
+	const count = 2000
+	f := groupedAndBound(t, count, func(i int) string { return fmt.Sprintf("tenant.%06d", i) })
+	if bytes := len(slices.Concat(partsOf(f.State, 256<<10)...)); bytes > 24*count {
+		t.Errorf("%d queues take %d bytes", count, bytes)
+	}
+}
+
+// The release before reads what the metadata's leader sends it.
+func TestMembersAreTerseOnlyFromTheSeventhVersionOn(t *testing.T) {
+	f := groupedAndBound(t, 30, func(i int) string { return fmt.Sprint("q", i) })
+	for _, active := range []version.Number{version.Sixth, version.Seventh} {
+		f.Upgrade.Active = active
+		for id, g := range f.Queues.groups {
+			packed := f.Queues.PackMembers(id, f.Upgrade)
+			members := must(UnpackMembers(packed))
+			if isTerse := packed[0] == terseMark; isTerse != (active == version.Seventh) || members.Checksum() != g.Checksum() {
+				t.Errorf("under version %d, group %d is packed wrongly", active, id)
+			}
+		}
+	}
+}
+
+// Equal states must give equal parts, and which keys a pool has depends on the process.
+func TestAPlacingThatAPoolHasTwiceIsWrittenOnce(t *testing.T) {
+	f := groupedAndBound(t, 30, func(i int) string { return fmt.Sprint("q", i) })
+	want, records := partsOf(f.State, 1<<20), &f.Queues.records
+	last := slices.Max(records.IDs())
+	item, _ := records.slots.Get(last)
+	twin := slot{item.Value.profile, item.Value.placing + 1}
+	records.placings.users.Put(twin.placing, 1, bytes.Clone(records.placings.get(item.Value.placing)))
+	records.slots.Put(last, twin, bytes.Clone(item.Bytes))
+	if !reflect.DeepEqual(partsOf(f.State, 1<<20), want) {
+		t.Error("the parts differ")
 	}
 }
 

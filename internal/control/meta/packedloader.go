@@ -1,8 +1,7 @@
 package meta
 
 import (
-	"cmp"
-	"slices"
+	"bytes"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
@@ -16,12 +15,17 @@ type packedLoader struct {
 	names     nameBatch
 	sources   []bindingSource // for each exchange of the head
 	unindexed []unindexedBinding
+	// areRecordsIndexed says, once they are, whether they were sound. No binding needs those indexes.
+	areRecordsIndexed chan bool
 }
 
 type bindingSource struct {
 	*exchange
 	vhost      *vhost
 	isForTopic bool
+	// nameless is the namelessWeight for the last arguments, or zero.
+	nameless  weight
+	arguments []byte
 }
 
 type unindexedBinding struct {
@@ -34,7 +38,7 @@ func newPackedLoader(s *State, r *wire.Reader, exchanges []Exchange) *packedLoad
 	p := &packedLoader{unpacker: newUnpacker(r, &s.Queues.records), state: s}
 	for _, e := range exchanges {
 		x := s.VHosts.exchange(Name{e.VHost, e.Name})
-		p.sources = append(p.sources, bindingSource{x, s.VHosts.vhosts[e.VHost], x.isTopic()})
+		p.sources = append(p.sources, bindingSource{exchange: x, vhost: s.VHosts.vhosts[e.VHost], isForTopic: x.isTopic()})
 	}
 	return p
 }
@@ -64,16 +68,28 @@ func (p *packedLoader) readRecords() {
 
 func (p *packedLoader) endRecords() {
 	s := p.state
-	if p.countMembers(); p.Err() != nil || !s.Queues.restoreMembers(p.placingList) {
-		p.Fail()
+	if p.countMembers(); p.Err() != nil {
 		return
 	}
-	s.Queues.names.addAll(&s.Queues.records, &p.names)
+	p.areRecordsIndexed = make(chan bool, 1)
+	go func() {
+		s.Queues.names.addAll(&s.Queues.records, &p.names)
+		p.names = nameBatch{}
+		p.areRecordsIndexed <- s.Queues.restoreMembers(p.placingList)
+	}()
 	for _, profile := range p.profileList {
 		s.VHosts.weighQueues(&profile.Queue, profile.members)
 		s.VHosts.weigh(profile.vhost, weightOfNames(profile.nameBytes), +1)
 	}
-	p.names, p.unindexed = nameBatch{}, make([]unindexedBinding, 0, s.Queues.records.Len())
+	p.unindexed = make([]unindexedBinding, 0, s.Queues.records.Len())
+}
+
+// finish follows the last binding.
+func (p *packedLoader) finish() error {
+	if p.indexBindings(); p.Err() == nil && !<-p.areRecordsIndexed {
+		p.Fail()
+	}
+	return p.Err()
 }
 
 // readSomeBindings takes the place of an exchange, a count and so many of its bindings.
@@ -86,10 +102,13 @@ func (p *packedLoader) readSomeBindings() {
 }
 
 func (p *packedLoader) takeBinding(source int, b *storedBinding) {
-	t, x := &p.state.VHosts, p.sources[source]
+	t, x := &p.state.VHosts, &p.sources[source]
 	t.nextBinding++
 	x.bindings.putStored(t.nextBinding, b)
-	w := b.weight(x.bindings.source, x.isForTopic)
+	if x.nameless == (weight{}) || !bytes.Equal(x.arguments, b.arguments) {
+		x.nameless, x.arguments = namelessWeight(x.bindings.source, b.arguments), b.arguments
+	}
+	w := b.withNames(x.nameless, x.isForTopic)
 	t.weigh(x.vhost, w, +1)
 	x.bindingsWeight.add(w, +1)
 	p.unindexed = append(p.unindexed, unindexedBinding{b.group, t.nextBinding, source})
@@ -97,8 +116,7 @@ func (p *packedLoader) takeBinding(source int, b *storedBinding) {
 
 // indexBindings goes in the order of their queues, which moves nothing.
 func (p *packedLoader) indexBindings() {
-	all := p.unindexed
-	slices.SortFunc(all, func(a, b unindexedBinding) int { return cmp.Compare(a.group, b.group) })
+	all := sortByGroup(p.unindexed)
 	var list []byte
 	for len(all) > 0 {
 		v, count := p.sources[all[0].source].vhost, 1
@@ -107,7 +125,7 @@ func (p *packedLoader) indexBindings() {
 		}
 		list = list[:0]
 		for _, b := range all[:count] {
-			if x := p.sources[b.source]; b.group == 0 || count > fewBindings {
+			if x := &p.sources[b.source]; b.group == 0 || count > fewBindings {
 				x.vhost.inbound.add(x.bindings.Get(b.serial), b.serial)
 			} else {
 				list = appendLink(list, x.Name, b.serial)
@@ -118,4 +136,33 @@ func (p *packedLoader) indexBindings() {
 		}
 		all = all[count:]
 	}
+}
+
+// sortByGroup is a radix sort, over those digits in which the IDs differ. It overwrites its input.
+func sortByGroup(all []unindexedBinding) []unindexedBinding {
+	const digitBits, digitMask = 8, 1<<8 - 1
+	var differing ident.Group
+	for _, b := range all {
+		differing |= b.group ^ all[0].group
+	}
+	sorted := make([]unindexedBinding, len(all))
+	for shift := 0; differing>>shift != 0; shift += digitBits {
+		if differing>>shift&digitMask == 0 {
+			continue
+		}
+		var places [digitMask + 2]int
+		for _, b := range all {
+			places[b.group>>shift&digitMask+1]++
+		}
+		for digit := range digitMask {
+			places[digit+1] += places[digit]
+		}
+		for _, b := range all {
+			place := &places[b.group>>shift&digitMask]
+			sorted[*place] = b
+			*place++
+		}
+		all, sorted = sorted, all
+	}
+	return all
 }

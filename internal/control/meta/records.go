@@ -125,6 +125,10 @@ func (rs *Records) Like(id ident.Group) *Queue {
 	if s == (slot{}) {
 		return rs.whole.Get(id)
 	}
+	return rs.likeSlot(s)
+}
+
+func (rs *Records) likeSlot(s slot) *Queue {
 	if rs.last == nil {
 		rs.last = new(likeness)
 	}

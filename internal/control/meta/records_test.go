@@ -64,12 +64,17 @@ func TestARestoredCatalogOfGroupsIsIndexedAndFreedAlike(t *testing.T) {
 			f.ok(SetUnattended{q.Group, true})
 		}
 	}
-	restored := fixture{must(Restore(f.Snapshot())), t}
+	checkIndexedAndFreedAlike(t, f, must(Restore(f.Snapshot())), empty)
+	checkIndexedAndFreedAlike(t, f, must(restoreParts(partsOf(f.State, 500))), empty)
+}
+
+func checkIndexedAndFreedAlike(t *testing.T, f fixture, s *State, empty weight) {
+	restored := fixture{s, t}
 	if restored.VHosts.weight != f.VHosts.weight || !reflect.DeepEqual(placementsOf(restored.State), placementsOf(f.State)) {
 		t.Errorf("the catalog weighs %+v, and %+v after a snapshot", f.VHosts.weight, restored.VHosts.weight)
 	}
 	for id, g := range f.Queues.groups {
-		members := must(UnpackMembers(restored.Queues.PackMembers(id)))
+		members := must(UnpackMembers(restored.Queues.PackMembers(id, restored.Upgrade)))
 		if restored.Queues.groups[id].Checksum() != g.Checksum() || members.Checksum() != g.Checksum() || !reflect.DeepEqual(members.IDs(), g.MemberIDs()) {
 			t.Errorf("group %d has changed", id)
 		}
@@ -77,6 +82,11 @@ func TestARestoredCatalogOfGroupsIsIndexedAndFreedAlike(t *testing.T) {
 	for _, q := range f.Queues.Records()[1:] {
 		if found := restored.Queues.Lookup(Name{q.VHost, q.Name}); !reflect.DeepEqual(found, q) {
 			t.Fatalf("%+v has become %+v", q, found)
+		}
+		for _, queues := range []*QueueTable{&f.Queues, &s.Queues} {
+			if want := *queues.Like(q.Group); !reflect.DeepEqual(*queues.LikeMember(queues.groups[q.Shared.Group], q.Group), want) {
+				t.Fatalf("the group of %+v has another record of it", q)
+			}
 		}
 		restored.ok(DeleteQueue{Group: q.Group})
 	}

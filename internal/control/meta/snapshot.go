@@ -189,8 +189,7 @@ func (l loader) restoreRest(r *wire.Reader, head *snapshotHead) bool {
 		p.readRecords()
 		p.endRecords()
 		p.readBindings(len(p.sources), p.takeBinding)
-		p.indexBindings()
-		return r.Err() == nil
+		return p.finish() == nil
 	}
 	for r.Len() > 0 {
 		q := new(Queue)

@@ -32,7 +32,7 @@ type pieces func(bytes int) (piece []byte, isLast bool)
 // Parts returns a function that encodes the next part of the snapshot, of about so many bytes.
 // Equal states give equal parts. It needs version.Seventh.
 func (f *Frozen) Parts() func(bytes int) (part []byte, isLast bool) {
-	p, at := newPacker(f.records), headSection
+	p, at := newPacker(f.records, true), headSection
 	sections := [...]pieces{
 		f.headPieces(), accessPieces(f.catalog.Access.table), p.recordPieces(), p.bindingPieces(f.catalog.bindings), f.devices.pieces(),
 		func(int) ([]byte, bool) { return nil, true },
@@ -85,7 +85,7 @@ func (p *packer) recordPieces() pieces {
 			}
 			b, last, count = p.appendRecord(wire.Uint(b, id-last), id, item), id, count+1
 		}
-		return append(wire.Count(nil, count), b...), isLast
+		return append(p.appendCount(nil, count), b...), isLast
 	}
 }
 
@@ -180,8 +180,9 @@ func (d *Decoder) endSection() error {
 		d.packed.endRecords()
 		return d.packed.Err()
 	case bindingSection:
-		d.packed.indexBindings()
+		err := d.packed.finish()
 		d.packed = nil
+		return err
 	}
 	return nil
 }

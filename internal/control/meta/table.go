@@ -47,6 +47,14 @@ func (t *QueueTable) named(vhost, name string) ident.Group {
 // Like is as in Records. A member's record may be behind its group's: see Follow.
 func (t *QueueTable) Like(id ident.Group) *Queue { return t.records.Like(id) }
 
+// LikeMember is Like for a queue that is likely to be in a placement group, and is much quicker for several of those.
+func (t *QueueTable) LikeMember(g *PlacementGroup, id ident.Group) *Queue {
+	if s := g.members.Value(id); s != (slot{}) {
+		return t.records.likeSlot(s)
+	}
+	return t.Like(id)
+}
+
 // FreezeRecords returns the records for other goroutines to read. Those of members may be behind their groups'.
 func (t *QueueTable) FreezeRecords() *Records { return t.records.Freeze() }
 
@@ -70,7 +78,7 @@ func (t *QueueTable) replace(old, q *Queue) {
 	}
 	if q.IsGrouped() {
 		t.countHolders(t.groups[q.Shared.Group].Record, +1)
-		t.groups[q.Shared.Group].add(q.Group, q)
+		t.groups[q.Shared.Group].add(q.Group, q, t.records.slots.Value(q.Group))
 	}
 	if q.Exclusive() {
 		t.holding(q.Owner.Node).owned.Put(q.Group, q)
@@ -254,8 +262,10 @@ func (t *QueueTable) restoreMembers(placings []*sharedPlacing) bool {
 		if g == nil {
 			return false
 		}
-		for _, id := range p.members {
-			g.members.Add(id)
+		for _, m := range p.members {
+			if g.members.Put(m.id, slot{m.profile, p.key}, nil); g.Len() == 1 {
+				g.members.Expect(len(p.members))
+			}
 		}
 		g.checksum += p.checksum
 		t.countHolders(g.Record, len(p.members))

@@ -26,6 +26,13 @@ type unpacker struct {
 	sharedPlacings   map[string]*sharedPlacing
 	placingList      []*sharedPlacing
 	lastPlacingBytes int
+	lastProfile      profileParts
+	lastShared       *sharedProfile
+
+	// These are for terse lists. The last name and key are in buffers of their own.
+	isTerse           bool
+	numberedPlacings  []*sharedPlacing
+	lastName, lastKey []byte
 }
 
 type profileParts struct {
@@ -52,8 +59,13 @@ type sharedProfile struct {
 type sharedPlacing struct {
 	placing
 	key      poolKey // zero until a member has it
-	members  []ident.Group
+	members  []sharer
 	checksum uint64
+}
+
+type sharer struct {
+	id      ident.Group
+	profile poolKey
 }
 
 func newUnpacker(r *wire.Reader, into *Records) *unpacker {
@@ -86,10 +98,14 @@ func (u *unpacker) readRecords(member func(id ident.Group, name []byte, profile 
 
 // readSomeRecords is readRecords for a list that may go on. countMembers must follow the last of it.
 func (u *unpacker) readSomeRecords(member func(id ident.Group, name []byte, profile *sharedProfile), other func(*Queue)) {
-	for n := u.Count(); n > 0; n-- {
+	n := u.Count()
+	if u.isTerse = n == terseMark && u.Len() > 0; u.isTerse {
+		n = u.Count()
+	}
+	for ; n > 0; n-- {
 		id := u.lastID + ident.Group(u.Uint())
 		parts := profileParts{profile: follow(u.Reader, &u.profiles, readProfile)}
-		name := u.Bytes()
+		name := u.name()
 		parts.arguments = u.table()
 		placing := u.placing()
 		if id <= u.lastID {
@@ -110,6 +126,24 @@ func (u *unpacker) readSomeRecords(member func(id ident.Group, name []byte, prof
 	}
 }
 
+// name returns bytes that last until the next call.
+func (u *unpacker) name() []byte {
+	if !u.isTerse {
+		return u.Bytes()
+	}
+	u.lastName = u.readAfter(u.lastName, u.Byte())
+	return u.lastName
+}
+
+// readAfter reverses appendAfter, whose first byte has been read. It overwrites last.
+func (u *unpacker) readAfter(last []byte, shared byte) []byte {
+	if int(shared) > len(last) {
+		u.Fail()
+		return nil
+	}
+	return append(last[:shared], u.Bytes()...)
+}
+
 func (u *unpacker) countMembers() {
 	for _, p := range u.profileList {
 		u.records.profiles.addUsers(p.key, p.members-1)
@@ -127,12 +161,15 @@ func (u *unpacker) share(id ident.Group, profile *sharedProfile, placing *shared
 	if placing.key == 0 {
 		placing.key, u.placingList = u.records.placings.acquire(placing.appendPooled(nil), 1), append(u.placingList, placing)
 	}
-	profile.members, profile.nameBytes, placing.members = profile.members+1, profile.nameBytes+int64(nameBytes), append(placing.members, id)
+	profile.members, profile.nameBytes, placing.members = profile.members+1, profile.nameBytes+int64(nameBytes), append(placing.members, sharer{id, profile.key})
 	placing.checksum += memberHash(id, placing.revision-placing.shared.Revision, placing.generation-placing.shared.Generation, &profile.Queue)
 	return slot{profile.key, placing.key}
 }
 
 func (u *unpacker) profile(parts profileParts) *sharedProfile {
+	if parts == u.lastProfile {
+		return u.lastShared
+	}
 	p := u.sharedProfiles[parts]
 	if p == nil {
 		p = &sharedProfile{Queue: *parts.profile}
@@ -140,11 +177,32 @@ func (u *unpacker) profile(parts profileParts) *sharedProfile {
 		p.isPlain = !p.Closed && !p.Unattended && p.hasSmallArguments()
 		u.sharedProfiles[parts] = p
 	}
+	u.lastProfile, u.lastShared = parts, p
 	return p
 }
 
-// placing need not decode bytes that it has seen. No encoding begins with another, so a match is the whole of the next.
+// placing returns nil only if the input is malformed.
 func (u *unpacker) placing() *sharedPlacing {
+	if !u.isTerse {
+		return u.fullPlacing()
+	}
+	number := u.Uint()
+	if number >= firstPlacing {
+		if number-firstPlacing < uint64(len(u.numberedPlacings)) {
+			return u.numberedPlacings[number-firstPlacing]
+		}
+		u.Fail()
+		return nil
+	}
+	p := &sharedPlacing{placing: u.decodePlacing()}
+	if number == newPlacing {
+		u.numberedPlacings = append(u.numberedPlacings, p)
+	}
+	return p
+}
+
+// fullPlacing need not decode bytes that it has seen. No encoding begins with another, so a match is the whole of the next.
+func (u *unpacker) fullPlacing() *sharedPlacing {
 	ahead := *u.Reader
 	if known := u.sharedPlacings[string(ahead.Take(u.lastPlacingBytes))]; known != nil {
 		*u.Reader = ahead
@@ -220,6 +278,7 @@ func (u *unpacker) readBindings(exchanges int, take func(source int, b *storedBi
 
 func (u *unpacker) readBindingsOf(source int, take func(source int, b *storedBinding)) {
 	var b storedBinding
+	u.lastKey = u.lastKey[:0]
 	for n := u.Count(); n > 0; n-- {
 		if u.readBinding(&b); u.Err() != nil {
 			return
@@ -237,11 +296,24 @@ func (u *unpacker) readBinding(b *storedBinding) {
 	} else if b.destination, named = u.records.name(b.group); !named {
 		u.Fail()
 	}
-	b.key = u.Bytes()
+	b.key = u.key(b.destination)
 	if args := u.table(); args != nil {
 		b.arguments = args.encoded
 	}
 	b.stage = u.Uint()
+}
+
+// key returns bytes that last until the next call.
+func (u *unpacker) key(destination []byte) []byte {
+	if !u.isTerse {
+		return u.Bytes()
+	}
+	if shared := u.Byte(); shared == keyIsDestination {
+		u.lastKey = append(u.lastKey[:0], destination...)
+	} else {
+		u.lastKey = u.readAfter(u.lastKey, shared)
+	}
+	return u.lastKey
 }
 
 // unpack returns the records, the metadata's own first, and the bindings from some exchanges.

@@ -132,38 +132,46 @@ func (in *inflow) watch() {
 	})
 }
 
-// advance writes the next part and has it decoded, unless the decoder is busy.
+// advance writes the next parts and has them decoded, unless the decoder is busy.
 func (in *inflow) advance() {
 	h := in.transfers.host
-	part, hasArrived := in.arrived[in.taken]
-	if !hasArrived || in.decoded < in.taken {
+	if in.decoded < in.taken {
 		return
 	}
-	if !h.affordsPart(in.to.group, len(part)) {
-		in.close()
+	var parts [][]byte
+	for part, hasArrived := in.arrived[in.taken]; hasArrived && len(parts) < partsAtOnce; part, hasArrived = in.arrived[in.taken] {
+		if !h.affordsPart(in.to.group, len(part)) {
+			in.close()
+			return
+		}
+		delete(in.arrived, in.taken)
+		in.parts.Add(part)
+		parts, in.taken = append(parts, part), in.taken+1
+	}
+	if len(parts) == 0 {
 		return
 	}
-	delete(in.arrived, in.taken)
-	in.taken++
-	in.parts.Add(part)
-	h.log.SyncSoon(func() { in.pass(&in.synced) })
+	h.log.SyncSoon(func() { in.pass(&in.synced, len(parts)) })
 	decoder, isLast := in.decoder, in.taken == in.count
 	var state any
 	var err error
 	h.loop.Go(func() {
-		if decoder.Add(part); isLast {
+		for _, part := range parts {
+			decoder.Add(part)
+		}
+		if isLast {
 			state, err = decoder.State()
 		}
 	}, func() {
 		in.state, in.err = state, err
-		in.pass(&in.decoded)
+		in.pass(&in.decoded, len(parts))
 	})
 }
 
-// pass counts a part that has been through one stage.
-func (in *inflow) pass(stage *uint64) {
+// pass counts some parts that have been through one stage.
+func (in *inflow) pass(stage *uint64, parts int) {
 	before := in.stored()
-	if *stage++; !in.goesOn() {
+	if *stage += uint64(parts); !in.goesOn() {
 		return
 	}
 	if in.movedAt = in.transfers.host.loop.Now(); in.stored() > before {

@@ -42,8 +42,8 @@ type outflow struct {
 	transfers *transfers
 	to        envelope
 	id        uint64
-	// produce passes done the next part, after it has returned.
-	produce func(done func(part []byte, status partStatus))
+	// produce passes done at least one further part and at most so many, after it has returned. The status is that of the last.
+	produce func(most int, done func(parts [][]byte, status partStatus))
 	// source is the stored checkpoint that is sent, if it is not an offer.
 	source *wal.Parts
 	offer  *partedOffer
@@ -72,10 +72,16 @@ func (t *transfers) offer(r *Replica, f *remote, snapshot wal.Snapshot, state *f
 	h := t.host
 	snapshot.Rest = wal.Rest{ID: h.loop.Rand().Uint64() | 1, Bytes: uint64(state.restBytes)}
 	out := &outflow{to: r.out.envelope(kindPart, f.Replica), id: snapshot.Rest.ID, offer: &partedOffer{snapshot, r.lead, f}}
-	out.produce = func(done func([]byte, partStatus)) {
-		var part []byte
+	out.produce = func(most int, done func([][]byte, partStatus)) {
+		var parts [][]byte
 		var isLast bool
-		h.loop.Go(func() { part, isLast = state.next(state.partBytes) }, func() { done(part, statusOf(isLast)) })
+		h.loop.Go(func() {
+			for len(parts) < most && !isLast {
+				var part []byte
+				part, isLast = state.next(state.partBytes)
+				parts = append(parts, part)
+			}
+		}, func() { done(parts, statusOf(isLast)) })
 	}
 	t.open(out)
 	return snapshot
@@ -102,12 +108,12 @@ func (t *transfers) openStored(e envelope, q partRequest) *outflow {
 	}
 	parts.Hold()
 	out := &outflow{to: e.reply(kindPart, e.term), id: q.id, source: parts}
-	out.produce = func(done func([]byte, partStatus)) {
+	out.produce = func(_ int, done func([][]byte, partStatus)) {
 		parts.Fetch(number, func(part []byte, err error) {
 			if number++; err != nil {
 				done(nil, partGone)
 			} else {
-				done(part, statusOf(number == parts.Len()))
+				done([][]byte{part}, statusOf(number == parts.Len()))
 			}
 		})
 	}
@@ -202,13 +208,13 @@ func (out *outflow) advance() {
 		return
 	}
 	out.isMaking = true
-	out.produce(func(part []byte, status partStatus) {
+	out.produce(min(int(out.wanted-out.made()), partsAtOnce), func(parts [][]byte, status partStatus) {
 		switch out.isMaking = false; {
 		case !out.isOpen():
 		case status == partGone:
 			out.giveUp()
 		default:
-			out.kept, out.hasLast = append(out.kept, part), status == partLast
+			out.kept, out.hasLast = append(out.kept, parts...), status == partLast
 			out.advance()
 		}
 	})

@@ -18,6 +18,9 @@ import (
 // partsWindow is how many parts the first stage may be ahead of the last.
 const partsWindow = 16
 
+// partsAtOnce are encoded or decoded before that work returns to the loop. A busy one takes longer to hand a part on than it takes to code it.
+const partsAtOnce = partsWindow / 4
+
 const defaultPartBytes = 256 << 10
 
 // Encoder returns the next part of a frozen state, of about so many bytes. It may be called off the loop.

@@ -71,6 +71,20 @@ func TestATransferHoldsOnlyAWindowOfParts(t *testing.T) {
 	})
 }
 
+func TestATransferDoesNotWaitForBusyLoopsAtEachPart(t *testing.T) {
+	const turn = 30 * time.Millisecond
+	duringTransfer(t, func(s transferScene) {
+		s.from.loop.WorkDelay = func() time.Duration { return turn }
+		s.to.loop.WorkDelay = s.from.loop.WorkDelay
+		began, in := s.Now(), s.inflow()
+		stored := in.stored()
+		s.await("the copy", 10*time.Second, func() bool { return s.to.group() != nil })
+		if turns, parts := uint64((s.Now()-began)/turn), in.count-stored; turns > parts/2 {
+			s.Fatalf("%d parts took %d turns", parts, turns)
+		}
+	})
+}
+
 func TestATransferThatBreaksGoesOnWhereItWas(t *testing.T) {
 	for name, interrupt := range map[string]func(transferScene){
 		"a cut": func(s transferScene) {

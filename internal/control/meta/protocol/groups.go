@@ -7,8 +7,9 @@ import (
 
 // GroupChange is the new record of a placement group, with the checksum of the members that it applies to.
 type GroupChange struct {
-	_        struct{} `cbor:",toarray"`
-	Record   *meta.Queue
+	_ struct{} `cbor:",toarray"`
+	// Record is what meta.Queue.MarshalBinary gave, so that all who are told share one encoding.
+	Record   []byte
 	Checksum uint64
 }
 
@@ -32,7 +33,7 @@ type GroupMembers struct {
 	_      struct{} `cbor:",toarray"`
 	Group  ident.Group
 	Record *meta.Queue
-	// Packed is from meta.State.PackMembers.
+	// Packed is from meta.QueueTable.PackMembers.
 	Packed []byte
 	// Leads says that the receiver is believed to lead some of the members. It must then report those of which it has no copy.
 	Leads bool

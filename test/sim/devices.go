@@ -38,7 +38,9 @@ type fleet struct {
 	centre   *gadget
 	commands []*command
 	// wills are those that the centre has had.
-	wills  map[string]bool
+	wills map[string]bool
+	// states are all the messages that it has had on a connection which it had not left.
+	states map[string]bool
 	sights int
 }
 
@@ -72,7 +74,7 @@ type command struct {
 }
 
 func (c *cluster) startFleet() {
-	f := &fleet{c: c, started: map[*process]bool{}, wills: map[string]bool{}}
+	f := &fleet{c: c, started: map[*process]bool{}, wills: map[string]bool{}, states: map[string]bool{}}
 	f.centre = &gadget{fleet: f, id: "centre", filter: "state/+"}
 	for i := range gadgets {
 		f.gadgets = append(f.gadgets, &gadget{fleet: f, id: strconv.Itoa(i), filter: fmt.Sprint("cmd/", i)})
@@ -216,6 +218,7 @@ func (g *gadget) receive(l *deviceLink, m devicetest.Message) {
 			g.wills[m.Body] = true
 			c.counts["wills"]++
 		}
+		g.checkPresence(l, m.Body)
 		return
 	}
 	number, _ := strconv.Atoi(m.Body)
@@ -227,6 +230,17 @@ func (g *gadget) receive(l *deviceLink, m devicetest.Message) {
 		g.sights++
 		cmd.seen = g.sights
 	}
+}
+
+// checkPresence takes what the centre gets. No connection may be seen online for the first time after its will.
+func (f *fleet) checkPresence(by *deviceLink, body string) {
+	if by.isLeft {
+		return
+	}
+	if name, isOnline := strings.CutPrefix(body, "online "); isOnline && !f.states[body] && f.states["offline "+name] {
+		f.c.failf("device %s is seen online after its will", name)
+	}
+	f.states[body] = true
 }
 
 func (f *fleet) unfinished() string {

@@ -150,6 +150,7 @@ func TestAGrantThatOpenSessionsCanUseIsAnsweredOnceEveryNodeKnows(t *testing.T) 
 		"no more topic permission":          {[]meta.Command{addClerk, all, limit}, meta.DeleteTopicPermissions{User: "clerk", VHost: "/"}, true},
 		"a new tag":                         {[]meta.Command{addClerk}, tagged("impersonator"), true},
 		"an operator's first permission":    {[]meta.Command{tagged("management")}, all, true},
+		"a new operator":                    {nil, tagged("management"), false},
 		"an application's first permission": {[]meta.Command{addClerk}, all, false},
 	} {
 		r := newRig(t, 1, 7, 3)
@@ -169,6 +170,7 @@ func TestAGrantThatOpenSessionsCanUseIsAnsweredOnceEveryNodeKnows(t *testing.T) 
 
 func TestAGrantDoesNotFailForADeadNode(t *testing.T) {
 	r := newRig(t, 1, 3, 3)
+	r.metaLeader().do(addClerk)
 	r.bystander().kill()
-	r.metaLeader().do(meta.PutUser{User: meta.User{Name: "clerk", Tags: []string{"monitoring"}}})
+	r.metaLeader().do(meta.PutUser{User: meta.User{Name: "clerk", PasswordHash: "old", Tags: []string{"monitoring"}}})
 }

@@ -37,7 +37,9 @@ func (a *Access) ConcernsSessions(cmd Command) bool {
 	case DeleteTopicPermissions:
 		return true
 	case PutUser:
-		return auth.MayImpersonate(c.User.Tags) || auth.RoleOf(c.User.Tags) != auth.None
+		user, _ := a.User(c.User.Name)
+		isNew := user.Serial+1 == a.Version
+		return !isNew && (auth.MayImpersonate(user.Tags) || auth.RoleOf(user.Tags) != auth.None)
 	case PutPermission:
 		user, _ := a.User(c.Permission.User)
 		return auth.RoleOf(user.Tags) != auth.None

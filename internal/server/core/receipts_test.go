@@ -1,6 +1,8 @@
 package core
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -96,4 +98,67 @@ func TestAPublishWithQoS2ComesOnceAlthoughItsNodeDies(t *testing.T) {
 		f.connect(2, "writer").sendOnce("a", true)
 		reader.expect()
 	})
+}
+
+// Every message has the same identifier and payload, so only a stale receipt could make one go missing.
+func TestPublishesWithQoS2AreNeverLostAmongBrokenConnections(t *testing.T) {
+	for _, hasFaults := range []bool{false, true} {
+		t.Run(fmt.Sprint("faults of nodes: ", hasFaults), func(t *testing.T) {
+			eachFleet(t, func(f fleet) {
+				f.connect(0, "reader").subscribe("t", 1).leave()
+				w := &flakyWriter{fleet: f, hasFaults: hasFaults, gadget: f.connect(0, "writer")}
+				const messages = 25
+				for range messages {
+					w.insist(mqtt.Packet{Type: mqtt.Publish, ID: 1, QoS: 2, Message: devicetest.NewMessage("t", 2, "tick")})
+					w.insist(mqtt.Packet{Type: mqtt.PubRel, ID: 1})
+				}
+				f.RunFor(time.Minute)
+				reader := f.connect(0, "reader")
+				if f.RunFor(5 * time.Second); len(reader.Messages) < messages || !hasFaults && len(reader.Messages) > messages {
+					f.Errorf("%d of %d messages have come", len(reader.Messages), messages)
+				}
+			})
+		})
+	}
+}
+
+// A flakyWriter loses packets and answers, each time together with its connection.
+type flakyWriter struct {
+	fleet     fleet
+	gadget    gadget
+	hasFaults bool
+}
+
+func (w *flakyWriter) insist(p mqtt.Packet) {
+	for f := w.fleet; ; p.IsDup = true {
+		delete(w.gadget.Answers, p.ID)
+		fate := f.Rand().IntN(4)
+		if fate != 0 {
+			w.gadget.Send(new(p))
+		}
+		if f.RunFor(time.Duration(f.Rand().IntN(4)) * 5 * ms); fate > 1 {
+			f.RunFor(time.Second)
+			if _, isAnswered := w.gadget.Answers[p.ID]; isAnswered {
+				return
+			}
+		}
+		w.reconnect()
+	}
+}
+
+func (w *flakyWriter) reconnect() {
+	f := w.fleet
+	if f.Rand().IntN(2) == 0 {
+		w.gadget.Drop()
+	}
+	if n := f.nodes[f.Rand().IntN(len(f.nodes))]; w.hasFaults && f.Rand().IntN(4) == 0 && !slices.ContainsFunc(f.nodes, func(n *machine) bool { return n.cut }) {
+		n.cut = true
+		f.After(time.Duration(1+f.Rand().IntN(8))*time.Second, func() { n.cut = false })
+	}
+	for {
+		if w.gadget = f.dial(f.Rand().IntN(len(f.nodes)), "writer", withWill("gone", "offline")); w.gadget.IsAccepted {
+			return
+		}
+		f.RunFor(time.Second)
+	}
 }

@@ -20,6 +20,9 @@ Rights are checked when something begins. Only the deletion of a user or a permi
 
 [The fifth](refused-connect-ousts-a-device.md), and the first for clean sessions. Such a connection is closed once its user could no longer make one of its subscriptions. Its client subscribes again and gets 0x80, so it has no gap that it does not know of.
 
+The third, for a local user. If a node is silent, the close is saved as a count in the user's record, and goes the way of a revocation. A node closes each connection that began under a lower count when it hears of that.
+A client that has connected again within that second is closed twice. With single sign-on, or for one vhost, the command still names the silent node and fails, since the holders of tokens have no record.
+
 ## What is left
 
 For a persistent session, each cure that was weighed does harm of its own, because the session does not say who made a binding, and MQTT 3.1.1 cannot tell a client that a subscription has ended.
@@ -31,8 +34,8 @@ For a persistent session, each cure that was weighed does harm of its own, becau
 | Stop all deliveries, or refuse the CONNECT | One narrowed topic takes a device's commands away. |
 | Mark a device's bindings with an argument | An operator's unbind without that argument would do nothing. |
 
-A sound cure stores who made a binding beside it, and stops routing by it while that user may not. The second form is as in RabbitMQ, and lets a password be changed without an outage. The third and the fourth were not attempted.
+A sound cure stores who made a binding beside it, and stops routing by it while that user may not. The second form is as in RabbitMQ, and lets a password be changed without an outage. The fourth was not attempted.
 
 ## Tests
 
-`core`: `TestACleanSessionEndsWithThePermissionForItsSubscription` passes. `TestASubscriptionEndsWithThePermissionForIt` is expected to fail.
+`interop`'s `TestClosingAUsersConnectionsReachesANodeThatIsPaused` and `core`'s `TestACleanSessionEndsWithThePermissionForItsSubscription` pass. `TestASubscriptionEndsWithThePermissionForIt` is expected to fail.

@@ -18,6 +18,8 @@ type User struct {
 	Tags         []string
 	// Serial tells it from earlier users of the same name. Commands need not set it.
 	Serial uint64 `cbor:",omitempty"`
+	// Closings counts the orders to close its connections that have been saved. Commands need not set it.
+	Closings uint64 `cbor:",omitempty"`
 }
 
 // HasTags reports whether the user has all of some tags.

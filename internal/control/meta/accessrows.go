@@ -16,7 +16,7 @@ const (
 	operatorRow   = 'o' // user: nothing. It spares a search for the few users who have a role.
 	permissionRow = 'p' // user, vhost: configure, write, read
 	topicRow      = 't' // user, vhost, exchange: write, read
-	userRow       = 'u' // user: password hash, serial, and unless Tags is nil an empty field and each tag
+	userRow       = 'u' // user: password hash, serial (and any closings, after a slash), and unless Tags is nil an empty field and each tag
 )
 
 // Each field ends in fieldEnd, and has its own zero bytes escaped. So keys sort as their fields do.
@@ -65,6 +65,9 @@ func vhostOf(key string) string {
 
 func (u User) rows() []rows.Row {
 	value := []string{u.PasswordHash, strconv.FormatUint(u.Serial, 10)}
+	if u.Closings > 0 {
+		value[1] += "/" + strconv.FormatUint(u.Closings, 10)
+	}
 	if u.Tags != nil { // The snapshots of earlier versions tell an empty list from none.
 		value = append(append(value, ""), u.Tags...)
 	}
@@ -77,7 +80,10 @@ func (u User) rows() []rows.Row {
 func readUser(key, value string) User {
 	k, v := fieldsOf(key, value)
 	u := User{Name: k.next(), PasswordHash: v.next()}
-	u.Serial, _ = strconv.ParseUint(v.next(), 10, 64)
+	serial, closings, hasClosings := strings.Cut(v.next(), "/")
+	if u.Serial, _ = strconv.ParseUint(serial, 10, 64); hasClosings {
+		u.Closings, _ = strconv.ParseUint(closings, 10, 64)
+	}
 	if v != "" {
 		v.next()
 		u.Tags = []string{}

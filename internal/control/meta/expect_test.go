@@ -62,7 +62,7 @@ func TestAConditionIsIgnoredBeforeItsVersion(t *testing.T) {
 
 // Copies that run different releases must reach the same verdict.
 func TestFingerprintsNeverChange(t *testing.T) {
-	got := [...]Expected{limitedTo(1).Fingerprint(), User{"ann", "hash", []string{"a"}, 7}.Fingerprint(), Permission{"ann", "/", "a", "b", "c"}.Fingerprint()}
+	got := [...]Expected{limitedTo(1).Fingerprint(), User{Name: "ann", PasswordHash: "hash", Tags: []string{"a"}, Serial: 7}.Fingerprint(), Permission{"ann", "/", "a", "b", "c"}.Fingerprint()}
 	if want := [...]Expected{"ka1oyeBpSlahslfci8B6ZK27", "So5jPC1EqMiANb6O1evu7hc0", "Geawjw3HJ2wcLox1ujuOo81k"}; got != want {
 		t.Errorf("got %q", got)
 	}

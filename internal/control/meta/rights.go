@@ -266,7 +266,11 @@ func (r *rights) putUser(c PutUser, active version.Number) (action string, _ *Er
 	if err := r.keepAdministrator(u.Name, active); err != nil && !mayAdminister(u, active) {
 		return "", err
 	}
+	u.Closings = old.Closings
 	switch {
+	case existed && c.ClosesConnections && active >= version.Seventh:
+		action = "close the connections of user %q, with the tags %q"
+		u.Closings++
 	case !existed:
 		action = "add user %q, with the tags %q"
 	case old.PasswordHash != u.PasswordHash:
@@ -279,7 +283,7 @@ func (r *rights) putUser(c PutUser, active version.Number) (action string, _ *Er
 	if u.Serial = old.Serial; !existed {
 		u.Serial = r.current.Version
 	}
-	revokes := existed && (old.PasswordHash != u.PasswordHash || !u.HasTags(old.Tags))
+	revokes := existed && (old.PasswordHash != u.PasswordHash || !u.HasTags(old.Tags) || u.Closings != old.Closings)
 	r.put(revokes, u.rows()...)
 	return fmt.Sprintf(action, u.Name, u.Tags), nil
 }

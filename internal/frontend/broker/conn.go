@@ -23,6 +23,7 @@ type Conn struct {
 	user, vhost  string
 	clientID     string // empty but over MQTT
 	userSerial   uint64 // see meta.User
+	userClosings uint64 // likewise
 	bearer       bearer // zero for a local user
 	trusted      bool
 	input        Input // nil unless the Sink of a channel has had one
@@ -80,6 +81,7 @@ func (b *Broker) connect(user string, with bearer, vhost string, revoked func(*a
 	c := b.newConn(user, vhost)
 	record, _ := b.access.User(user)
 	c.permission, c.revoked, c.userSerial, c.bearer = permission, revoked, record.Serial, with
+	c.userClosings = record.Closings
 	c.takeUpUser()
 	b.conns[c.owner.Connection] = c
 	return c, nil
@@ -112,8 +114,12 @@ func (c *Conn) review() {
 	c.takeUpUser()
 	permission, refusal := c.b.admit(c.user, c.bearer, c.vhost)
 	// This node may hear of a deletion only together with a new user of the same name.
-	if now, _ := c.b.access.User(c.user); refusal == "" && c.bearer.token == nil && now.Serial != c.userSerial {
+	switch now, _ := c.b.access.User(c.user); {
+	case refusal != "" || c.bearer.token != nil:
+	case now.Serial != c.userSerial:
 		permission, refusal = nil, "user '"+c.user+"' was deleted"
+	case now.Closings > c.userClosings:
+		refusal = "closed by an operator"
 	}
 	changed := permission != c.permission
 	c.permission = permission

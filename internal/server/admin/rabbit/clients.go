@@ -12,6 +12,7 @@ import (
 	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/text"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/frontend/gateway"
 	"github.com/drover-mq/drover/internal/server/admin/web"
@@ -191,8 +192,23 @@ func (l clientLists) closeConnections(r *http.Request) (any, error) {
 		return nil, err
 	}
 	q.CloseBecause = fmt.Sprintf("%.200s", cmp.Or(r.Header.Get("X-Reason"), r.URL.Query().Get("reason"), "Closed via management plugin"))
-	_, err = l.withNamesakes(r, q, isAdministrator(r))
+	if _, err = l.withNamesakes(r, q, isAdministrator(r)); meta.KindOf(err) == meta.Incomplete {
+		err = l.saveClose(r, q, err)
+	}
 	return web.Empty(http.StatusNoContent), err
+}
+
+// saveClose reaches the silent nodes as a revocation does, if the query is for all connections of a local user. It returns incomplete if some may stay.
+func (l clientLists) saveClose(r *http.Request, q gateway.Query, incomplete error) error {
+	cluster := l.api.Metadata.Cluster()
+	if _, exists := cluster.User(q.User); !exists || q.VHost != "" || web.User(r).Token != nil && !isAdministrator(r) || cluster.Upgrade.Active < version.Seventh {
+		return incomplete
+	}
+	_, err := l.api.apply(r, meta.PutUser{User: meta.User{Name: q.User}, By: by(r), KeepsPassword: true, KeepsTags: true, ClosesConnections: true})
+	if err != nil || l.api.Verifier.Tokens != nil { // The holders of tokens have no record.
+		return incomplete
+	}
+	return nil
 }
 
 type channel struct {

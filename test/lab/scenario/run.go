@@ -138,6 +138,7 @@ func (r *run) all(ctx context.Context) error {
 		return err
 	}
 	r.compareTails()
+	r.noteReturnToUsual()
 	r.reportHeaps()
 	if cores := steadyCPU.Seconds() / r.scenario.Steady.Seconds(); cores > 0 {
 		// A message has been paid for only when it has been consumed too.

@@ -9,7 +9,8 @@ import (
 const (
 	// rouseAfter is how long a consume waits in a backlog before its queue is told to have a leader ready.
 	rouseAfter = 100 * time.Millisecond
-	// rouseAhead is how far into a backlog that reaches.
+	// rouseAhead is how far into a backlog that reaches. The channels that are rousing share it, since after a blackout all are.
+	// Their queues would wake ahead of those that publishers wait for, and fall asleep again before their consumes came.
 	rouseAhead = 256
 )
 
@@ -27,22 +28,25 @@ func (ch *channel) mayPassConsumes(e *event) bool {
 // publishes and settlements then wait for about one election, and not for one after another.
 func (ch *channel) rouseSoon() {
 	if !ch.rousing.Pending() {
+		ch.conn.server.rousing++
 		ch.rousing = ch.conn.loop.After(rouseAfter, ch.rouse)
 	}
 }
 
 func (ch *channel) rouse() {
+	ahead := rouseAhead / ch.conn.server.rousing
+	ch.conn.server.rousing--
 	if ch.rousing = nil; ch.state != channelOpen || ch.backlogMethods == 0 {
 		return
 	}
-	for i := range min(len(ch.backlog), rouseAhead) {
+	for i := range min(len(ch.backlog), ahead) {
 		e := &ch.backlog[i]
 		if m, isConsume := e.method.(*amqp.BasicConsume); isConsume && !e.isRoused {
 			e.isRoused = true
 			ch.broker.Rouse(m.Queue)
 		}
 	}
-	if len(ch.backlog) > rouseAhead {
+	if len(ch.backlog) > ahead {
 		ch.rouseSoon()
 	}
 }

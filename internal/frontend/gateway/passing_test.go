@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -44,4 +45,20 @@ func TestTheQueuesOfWaitingConsumesAreRousedOnceEach(t *testing.T) {
 	c.write(publish(1, "q", 1), methods(1, &amqp.BasicConsume{Queue: "b"}))
 	r.awaitCall("rouse b")
 	same(t, slices.DeleteFunc(r.calls(), func(call string) bool { return !strings.HasPrefix(call, "rouse") }), []string{"rouse a", "rouse b"})
+}
+
+func TestChannelsShareTheQueuesThatAreRousedAhead(t *testing.T) {
+	const channels = 8
+	r := newRig(t, Options{})
+	for ch := range channels {
+		consumes := []amqp.Method{&amqp.BasicConsume{Queue: "slow"}}
+		for i := range rouseAhead + 1 {
+			consumes = append(consumes, &amqp.BasicConsume{Queue: fmt.Sprint(ch, "-", i)})
+		}
+		r.open().send(1, consumes...)
+		r.awaitCall(fmt.Sprint("rouse ", ch, "-", rouseAhead/(ch+1)-1))
+		if beyond := fmt.Sprint("rouse ", ch, "-", rouseAhead/(ch+1)); slices.Contains(r.calls(), beyond) {
+			t.Errorf("beside %d other channels: %s", ch, beyond)
+		}
+	}
 }

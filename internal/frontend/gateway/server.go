@@ -131,6 +131,8 @@ type Server struct {
 	*process
 	// lingeringBytes is held by connections that outlast their clients. It belongs to the loop.
 	lingeringBytes int64
+	// rousing counts the channels that wait to rouse their queues. It belongs to the loop.
+	rousing int
 
 	open, channels       atomic.Int64
 	published, delivered atomic.Uint64

@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -42,4 +43,25 @@ func TestReportsFromBeforeAQueueWasTakenBackCount(t *testing.T) {
 			t.Errorf("the copy on %s was overlooked", h.name)
 		}
 	}
+}
+
+func TestACrowdsLookupsWaitForAQueueThatIsAboutToBeTakenBack(t *testing.T) {
+	const names = 20
+	r := newRig(t, 1, 6, 3)
+	r.declare(names)
+	readmit, found := r.forgetAQueue(), 0
+	r.world.After(time.Second, func() { r.hosts[1].feed.Do(readmit, func(meta.Result, error) {}) })
+	for i := range names {
+		name := fmt.Sprint("q", i)
+		if i == names/2 {
+			name = readmit.Queue.Name
+		}
+		r.hosts[4].feed.LookupFresh("/", name, func(q *meta.Queue, err error) {
+			if found++; err != nil || q.Name != name {
+				t.Errorf("%s: %v", name, err)
+			}
+		})
+	}
+	r.until("the other names", 100*time.Millisecond, func() bool { return found == names-1 })
+	r.until("the last", 2*time.Second, func() bool { return found == names })
 }

@@ -140,12 +140,16 @@ func (tr *tracker) checkRecovery(c meta.ReserveEra) *meta.Error {
 // whenNameIsKnown calls next once a name has a record, or no forgotten queue seems about to claim it.
 // A declaration would take the name from such a queue, and a publish to it would be dropped as unroutable.
 func (tr *tracker) whenNameIsKnown(name meta.Name, next func()) {
-	unheard := tr.state.EraStart > 0 && !tr.roster.isInformed()
-	if !unheard && !tr.isReadmitting() || tr.state.Queues.Lookup(name) != nil {
+	if tr.knowsAllNames() || tr.state.Queues.Lookup(name) != nil {
 		next()
 		return
 	}
 	tr.after(waitPoll, func() { tr.whenNameIsKnown(name, next) })
+}
+
+func (tr *tracker) knowsAllNames() bool {
+	unheard := tr.state.EraStart > 0 && !tr.roster.isInformed()
+	return !unheard && !tr.isReadmitting()
 }
 
 func (tr *tracker) isReadmitting() bool {

@@ -94,6 +94,9 @@ func (a *answerer) onRequest(n *node, request *protocol.Request) {
 	case protocol.LookupFresh:
 		read := func() { a.lookups.add(func() { a.read(q) }) }
 		a.tracker.whenNameIsKnown(request.Name, func() { a.proposer.barrier(read) })
+	case protocol.LookupMany:
+		mayDeny := a.tracker.knowsAllNames()
+		a.proposer.barrier(func() { a.lookups.add(func() { a.lookUpMany(q, mayDeny) }) })
 	case protocol.Queues, protocol.SafeToStop:
 		// A refresh has every queue report, which takes the loop of each node, and above all this one's.
 		if request.Op == protocol.SafeToStop || !request.Query.Sums && a.state.Queues.Len() < freshQueuesMax {
@@ -119,7 +122,7 @@ func (a *answerer) onRequest(n *node, request *protocol.Request) {
 func (a *answerer) read(q asked) {
 	switch request := q.request; request.Op {
 	case protocol.LookupFresh:
-		if record := a.state.Queues.Lookup(request.Name); record != nil && !record.Delays() {
+		if record := a.lookUp(request.Name); record != nil {
 			a.answer(q, record)
 		} else {
 			a.refuse(q, a.noQueue(request.Name))

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/base/version"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/net/peer"
 )
@@ -196,6 +198,50 @@ func TestLookupsOfOneNameThatWaitForTheirTurnShareARequest(t *testing.T) {
 	r.until("the answers", time.Minute, func() bool { return answered == clients })
 	if *taken > clients/10 {
 		t.Errorf("the leader got %d messages", *taken)
+	}
+}
+
+func TestTheLookupsOfACrowdShareRequests(t *testing.T) {
+	const queues, names = 300, 900
+	for active, messagesMax := range map[version.Number]int{version.Sixth: names + 10, version.Seventh: names / 20} {
+		r := newRigUnder(active, t, 1, 3, 3)
+		r.declare(queues)
+		h, taken, answered := r.bystander(), r.slowLeadersProcessor(1_000_000), 0
+		h.loop.Post(func() {
+			for _, i := range r.world.Rand().Perm(names) {
+				name := fmt.Sprint("q", i)
+				h.feed.LookupFresh("/", name, func(q *meta.Queue, err error) {
+					if answered++; i < queues && (err != nil || q.Name != name) || i >= queues && (meta.KindOf(err) != meta.NotFound || !strings.Contains(err.Error(), name)) {
+						t.Errorf("%s: %+v, %v", name, q, err)
+					}
+				})
+			}
+		})
+		r.until("the answers", 50*time.Millisecond, func() bool { return answered == names })
+		if *taken > messagesMax || active == version.Sixth && *taken < names {
+			t.Errorf("under version %d the leader got %d messages", active, *taken)
+		}
+	}
+}
+
+func TestRecordsThatDoNotFitInOneReplyAreAskedForAgain(t *testing.T) {
+	const queues = 60
+	r := newRig(t, 1, 3, 3)
+	h, left := r.bystander(), queues
+	for i := range queues {
+		h.feed.Do(meta.DeclareQueue{VHost: "/", Name: fmt.Sprint("q", i), Durable: true, Args: amqp.Table{"note": fmt.Sprintf("%015000d", i)}}, func(meta.Result, error) { left-- })
+	}
+	r.until("the declarations", 10*time.Second, func() bool { return left == 0 })
+	taken := r.slowLeadersProcessor(1_000_000)
+	for i := range queues {
+		h.feed.LookupFresh("/", fmt.Sprint("q", i), func(q *meta.Queue, err error) {
+			if left++; err != nil || q.Name != fmt.Sprint("q", i) {
+				t.Errorf("queue %d: %v", i, err)
+			}
+		})
+	}
+	if r.until("the answers", time.Second, func() bool { return left == queues }); *taken < queues/2 {
+		t.Errorf("%d requests have had all the records", *taken)
 	}
 }
 

@@ -26,8 +26,6 @@ type cache struct {
 	byGroup       map[ident.Group]*cached
 	oldest        []ident.Group // in order of arrival; some are forgotten already
 	argumentBytes int64
-	// unsent has the lookups that have had to wait for their turn.
-	unsent map[meta.Name]*lookup
 }
 
 type cached struct {
@@ -91,7 +89,7 @@ func (c *Client) Cached(vhost, name string) (*meta.Queue, bool) {
 // LookupFresh returns a queue's record as it is in current metadata, and caches it.
 func (c *Client) LookupFresh(vhost, name string, done func(*meta.Queue, error)) {
 	before := c.byName[meta.Name{VHost: vhost, Name: name}]
-	lookUp(c, meta.Name{VHost: vhost, Name: name}, func(q *meta.Queue, err error) {
+	c.lookups.ask(meta.Name{VHost: vhost, Name: name}, func(q *meta.Queue, err error) {
 		switch {
 		case err == nil:
 			c.remember(q)
@@ -104,32 +102,6 @@ func (c *Client) LookupFresh(vhost, name string, done func(*meta.Queue, error)) 
 		}
 		done(q, err)
 	})
-}
-
-// A lookup is one request, and all who wait for its answer.
-type lookup struct {
-	call   *call
-	askers []func(*meta.Queue, error)
-}
-
-// lookUp joins a request for the same name if that has yet to be sent, since its answer is then fresh enough.
-func lookUp(c *Client, name meta.Name, done func(*meta.Queue, error)) {
-	if l := c.unsent[name]; l != nil && l.call.turn.Waiting() {
-		l.askers = append(l.askers, done)
-		return
-	}
-	l := &lookup{askers: []func(*meta.Queue, error){done}}
-	l.call = askFor(c, name.VHost, protocol.Request{Op: protocol.LookupFresh, Name: name}, callTimeout, nil, func(q *meta.Queue, err error) {
-		if c.unsent[name] == l {
-			delete(c.unsent, name)
-		}
-		for _, done := range l.askers {
-			done(q, err)
-		}
-	})
-	if l.call != nil && l.call.turn.Waiting() {
-		c.unsent[name] = l
-	}
 }
 
 // confirmAbsence passes on notFound only if a queue from an earlier era was deleted. If the metadata has

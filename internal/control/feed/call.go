@@ -90,6 +90,10 @@ type call struct {
 	turnAt    time.Duration
 }
 
+func (k *call) isLookup() bool {
+	return k.request.Op == protocol.LookupFresh || k.request.Op == protocol.LookupMany
+}
+
 // ask sends a request until it is answered or has expired, which takes at least timeout.
 func ask[T any](c *Client, r protocol.Request, timeout time.Duration, done func(*T, error)) {
 	askFor(c, r.Name.VHost, r, timeout, nil, done)
@@ -102,14 +106,14 @@ func askFor[T any](c *Client, vhost string, r protocol.Request, timeout time.Dur
 
 // askInTurn is askFor for a call that has its holder.
 func askInTurn[T any](c *Client, k *call, done func(*T, error)) *call {
-	r, began := &k.request, c.loop.Now()
+	r, began, weight := &k.request, c.loop.Now(), int64(1+len(k.request.Names)/namesPerPlace)
 	k.turnAt = began
-	if !k.turn.Take(1) {
+	if !k.turn.Take(weight) {
 		if c.pending.Len() >= callsMax {
 			done(nil, meta.Errorf(meta.Unavailable, "too many requests are waiting for the metadata (%w)", health.MetadataRequests))
 			return nil
 		}
-		k.turn.Wait(1, func() {
+		k.turn.Wait(weight, func() {
 			if k.turnAt = c.loop.Now(); !c.expired(k, k.turnAt) { // Otherwise each call that a sweep ends would send the next, past any window.
 				c.sendCall(k)
 			}
@@ -117,7 +121,7 @@ func askInTurn[T any](c *Client, k *call, done func(*T, error)) *call {
 	}
 	k.done = func(body []byte, err error) {
 		k.turn.Reset()
-		if r.Op == protocol.LookupFresh || r.Op == protocol.Lease || r.Op == protocol.Locate {
+		if k.isLookup() || r.Op == protocol.Lease || r.Op == protocol.Locate {
 			c.opts.Latency.Observe(latency.Metadata, c.loop.Now()-began)
 		}
 		if err != nil {
@@ -179,7 +183,7 @@ func (c *Client) sendCall(k *call) {
 	for c.floor < k.request.ID && c.pending.Get(c.floor) == nil {
 		c.floor++
 	}
-	if k.request.Floor, k.resendAt = c.floor, dueAt; k.request.Op == protocol.LookupFresh && c.pending.Len() > promptCallsMax {
+	if k.request.Floor, k.resendAt = c.floor, dueAt; k.isLookup() && c.pending.Len() > promptCallsMax {
 		k.resendAt += crowdedPause // It is far likelier to wait in a crowd than to be lost, and repeats would slow the leader further.
 	}
 	msg := protocol.ToController{Request: &k.request}
@@ -251,7 +255,7 @@ func hasADownNode(cl *meta.Cluster) bool {
 // expired is more patient where an error would leave its sender in doubt, cost an AMQP client its connection, or waste the parts of a list.
 func (c *Client) expired(k *call, now time.Duration) bool {
 	op := k.request.Op
-	isPatient := op == protocol.Do || op == protocol.Queues && k.request.Query.Part || op == protocol.LookupFresh && now-c.lookedUpAt < callTimeout
+	isPatient := op == protocol.Do || op == protocol.Queues && k.request.Query.Part || k.isLookup() && now-c.lookedUpAt < callTimeout
 	if isPatient && k.refusal == nil && now < c.hopeUntil {
 		return now >= k.deadline+overtimeMax
 	}
@@ -296,7 +300,7 @@ func (c *Client) onReply(from ident.Node, r *protocol.Reply) {
 		c.sendCall(k)
 		return
 	}
-	if c.pending.Delete(r.ID); k.request.Op == protocol.LookupFresh {
+	if c.pending.Delete(r.ID); k.isLookup() {
 		c.lookedUpAt = c.loop.Now()
 	}
 	if r.Err != nil && r.Err.Kind == meta.Unavailable {

@@ -370,3 +370,18 @@ func TestAFounderAndItsNewcomerFromBackupsBeginNoSecondHistory(t *testing.T) {
 		t.Fatal("two old disks of five serve without the queue")
 	}
 }
+
+func TestTheFounderMayFailAsSoonAsInitHasReturned(t *testing.T) {
+	for seed := range uint64(20) {
+		r, seeds := newWorld(t, seed), []string{"n0", "n1", "n2", "n3", "n4"}[:3+seed%3]
+		for range seeds {
+			r.add(joining(seeds...))
+		}
+		founder := r.nodes[0]
+		_, err := r.tryInit(founder)
+		r.must(err)
+		call(r, founder, func(done func(bool, error)) { founder.AwaitFounders(func() { done(true, nil) }) })
+		r.crash(founder)
+		r.do(r.nodes[1], meta.PutUser{User: meta.User{Name: "next"}})
+	}
+}

@@ -119,6 +119,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [sleeping-queues](sleeping-queues.md) | queues sleep with their consumers and timers: one message for a shelf and a gateway, and one clock for a shelf |
 | [lean-sessions](lean-sessions.md) | the bytes of an idle session, the garbage of a message, turns in parts, and what a wide broadcast costs |
 | [convoys](convoys.md) | idle queues take the steps of a move in bulk; why a copy is a flat record only while it moves |
+| [after-a-blackout](after-a-blackout.md) | from the start of all nodes until queues in use confirm as usual: the phases, and what each change gained |
 | [lazy-starts](lazy-starts.md) | after a restart, copies start when they are needed; where a blackout spends its time |
 | [births](births.md) | new queues are born as seats; what bounds the import, the declares and the blackout of a million |
 | [crowds-at-the-metadata](crowds-at-the-metadata.md) | repeats and lists that fed on themselves |

@@ -33,7 +33,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [some-commits-are-not-atomic](some-commits-are-not-atomic.md) | A very large commit, or one with several sources, is not atomic |
 | [late-ack-follows-an-unread-rejection](late-ack-follows-an-unread-rejection.md) | Over AMQP 1.0, a late ack still counts although its worker has not read a rejection |
 | [only-sound-copy-needs-an-operator](only-sound-copy-needs-an-operator.md) | A queue can need an operator although each of its messages has a sound copy |
-| [dense-nodes-recover-slowly](dense-nodes-recover-slowly.md) | After a blackout of dense nodes, queues in use wait for all the unused ones |
 | [largest-messages-delay-other-vhosts](largest-messages-delay-other-vhosts.md) | One user's largest messages hold up other vhosts |
 | [protonj2-hangs-when-it-reconnects](protonj2-hangs-when-it-reconnects.md) | ProtonJ2 hangs for good if two sends meet the end of its connection |
 | [single-queues-stall-under-overload](single-queues-stall-under-overload.md) | Under heavy overload, single queues confirm nothing for many seconds |
@@ -171,6 +170,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [failure-drops-unmarked-jobs](failure-drops-unmarked-jobs.md) | A consumer's failure dropped the jobs of its auto-delete queue that lacked a mark |
 | [delete-drops-an-amqp-1-0-workers-jobs](delete-drops-an-amqp-1-0-workers-jobs.md) | A delete dropped the jobs that a worker of AMQP 1.0 held |
 | [new-metadata-leaders-stall-after-a-large-blackout](new-metadata-leaders-stall-after-a-large-blackout.md) | After a blackout of a million queues, each new leader of the metadata stalls and is deposed |
+| [dense-nodes-recover-slowly](dense-nodes-recover-slowly.md) | After a blackout of dense nodes, queues in use wait for all the unused ones |
 | [will-follows-a-disconnect](will-follows-a-disconnect.md) | An MQTT will is sent after a DISCONNECT, if the device's next node has just been cut off |
 | [next-node-repeats-a-will](next-node-repeats-a-will.md) | An MQTT will comes twice, if the device's next node has just been cut off |
 | [two-successors-send-a-will](two-successors-send-a-will.md) | Two healthy nodes each send an MQTT will, if its device tries one and then the other |

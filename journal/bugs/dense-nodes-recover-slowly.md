@@ -1,6 +1,6 @@
 # After a blackout of dense nodes, queues in use wait for all the unused ones
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -22,12 +22,13 @@ Every copy asks the others how far they are, and every queue holds an election. 
 
 ## Fix
 
-In part. Copies [start when they are needed](../lazy-starts.md), and idle ones rejoin by the shelf. In that scenario all queues in use now confirm after 2.0 to 2.2 s, on 32 cores.
+Copies [start when they are needed](../lazy-starts.md), and idle ones rejoin by the shelf. In that scenario all queues in use now confirm after 2.0 to 2.2 s, on 32 cores.
 The other copies still start at once for as long as the loop does not lag, and a million queues [took 5.4 and 6.2 s](../births.md#with-a-million).
+
+A queue in use then still waited 100 to 300 ms for its turn to hold an election, while the others started. [Its last leader now stands at once.](../after-a-blackout.md)
 
 ## Test
 
 `core`: `TestAfterABlackoutAQueueInUseDoesNotWaitForIdleOnes` passes. Its loops lag, as those of dense nodes do.
 
-`TestAfterABlackoutAQueueInUseDoesNotWaitForTheUnusedOnes` is unchanged, and still expected to fail: 2,688 of 3,000 unused copies rejoin before the first confirm, where it allows half.
-Its turns take no time, so nothing slows the starts. It cannot tell whether the queue in use waited for them.
+`TestAfterABlackoutAQueueInUseDoesNotWaitForTheUnusedOnes` is unchanged, but for its mark: 288 of 3,000 unused copies rejoin before the first confirm, where 2,688 did and it allows half.

@@ -78,3 +78,46 @@ func (c *testCluster) moveUnderLoad(steps []member.Change, n *testNode) (disks [
 	}
 	return disks
 }
+
+// Any other winner would hand over to it again, and would first have waited for a timer.
+func TestTheLastLeaderIsElectedAtOnceAfterAllRestart(t *testing.T) {
+	for name, stop := range map[string]func(*testCluster, *testNode){"a kill": (*testCluster).kill, "a power cut": (*testCluster).crash} {
+		t.Run(name, func(t *testing.T) {
+			seeds(t, 3, func(c *testCluster) {
+				last := c.nodes[c.Rand().IntN(3)]
+				if l := c.leader(); l != last {
+					l.group().HandOver(last.group().ID())
+				}
+				c.await("the handover", time.Second, func() bool { return c.findLeader() == last })
+				c.commit(1, 10)
+				c.RunFor(time.Second)
+				for _, n := range c.nodes {
+					stop(c, n)
+				}
+				for _, n := range c.nodes {
+					c.start(n)
+				}
+				takesPart := func(n *testNode) bool { return n.group().takesPart() }
+				c.await("a copy takes part", time.Second, func() bool { return slices.ContainsFunc(c.nodes, takesPart) })
+				c.await("the last leader leads", campaignGap/2, func() bool { return c.findLeader() == last })
+			})
+		})
+	}
+}
+
+func TestALeaderThatWasReplacedWhileItWasDownDoesNotStand(t *testing.T) {
+	for name, stop := range map[string]func(*testCluster, *testNode){"a kill": (*testCluster).kill, "a power cut": (*testCluster).crash} {
+		t.Run(name, func(t *testing.T) {
+			seeds(t, 3, func(c *testCluster) {
+				last := c.leader()
+				c.commit(1, 10)
+				stop(c, last)
+				c.commit(1, 10)
+				c.start(last)
+				if c.RunFor(2 * time.Second); last.Stats().Campaigns > 0 || last.group().Leader() == 0 {
+					c.Errorf("it has stood %d times, and follows %v", last.Stats().Campaigns, last.group().Leader())
+				}
+			})
+		})
+	}
+}

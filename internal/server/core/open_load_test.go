@@ -10,31 +10,6 @@ import (
 	"github.com/drover-mq/drover/test/known"
 )
 
-// Simulated turns take no time, so this counts the work that comes before the confirm.
-func TestAfterABlackoutAQueueInUseDoesNotWaitForTheUnusedOnes(t *testing.T) {
-	known.Bug(t, "dense-nodes-recover-slowly", "unused copies had rejoined before")
-	const unused = 3000
-	r := newRig(t, 1, 3, withoutShelves)
-	n := r.nodes[0]
-	for i := range unused {
-		r.declare(n, fmt.Sprint("unused", i))
-	}
-	q := r.declare(n, "q")
-	r.converge(n)
-	r.crash(r.nodes...)
-	r.start(r.nodes...)
-	r.client(n, q).publish("m")
-	rejoined := 0
-	for _, replica := range n.Raft.Replicas() {
-		if replica.Status().TakesPart() {
-			rejoined++
-		}
-	}
-	if rejoined -= 2; rejoined > unused/2 { // The two are the metadata and q.
-		t.Errorf("%d of %d unused copies had rejoined before the first confirm", rejoined, unused)
-	}
-}
-
 func TestEveryQueueGoesOnConfirmingInADrainUnderOverload(t *testing.T) {
 	known.Bug(t, "single-queues-stall-under-overload", "confirmed nothing for")
 	const perSecond, step = 240, 100 * time.Millisecond

@@ -435,7 +435,9 @@ func (r *run) awaitDone(ctx context.Context, _ step) error {
 	if g.recoveredAt > r.healTimed {
 		took := max(0, g.doneAt-g.recoveredAt).Seconds()
 		r.figures["done_after_heal_s"], r.healTimed = max(r.figures["done_after_heal_s"], took), g.recoveredAt
-		r.Logf("done %s s after the last fault had ended", report.Number(took))
+		claimed := max(0, g.claimedAt-g.recoveredAt).Seconds()
+		r.figures["claimed_after_heal_s"] = max(r.figures["claimed_after_heal_s"], claimed)
+		r.Logf("done %s s after the last fault had ended; status first said so after %s s", report.Number(took), report.Number(claimed))
 	}
 	if g.intendedAt == 0 {
 		return nil

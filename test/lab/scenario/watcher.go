@@ -217,7 +217,12 @@ func (w *watcher) claimsDone(g goal, status observe.Status) bool {
 }
 
 func (w *watcher) verify(ctx context.Context, g goal, via *cluster.Node, claimedAt history.Time) {
-	inv, found := w.Verify(ctx, via, w.Where(func(n *cluster.Node) bool { return !g.down[n.Name] }), g.gone())
+	reachable := w.Where(func(n *cluster.Node) bool { return !g.down[n.Name] })
+	if g.recoveredAt > 0 && slices.ContainsFunc(reachable, func(n *cluster.Node) bool { return n.API().Healthy(ctx) != nil }) {
+		w.saw(g, func(g *goal) { g.progress = "a node that was started does not answer" })
+		return // The listings would be in vain, and the rest after them would count as the cluster's time.
+	}
+	inv, found := w.Verify(ctx, via, reachable, g.gone())
 	if len(found) > 0 && len(g.objections) == 0 && ctx.Err() == nil {
 		w.Logf("  status says done, and %d findings do not bear that out, such as: %v", len(found), found[0])
 	}

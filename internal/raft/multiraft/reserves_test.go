@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/drover-mq/drover/internal/raft/member"
 )
 
@@ -173,5 +175,41 @@ func TestAVoterWhosePartnerIsSilentStandsWithTheReserves(t *testing.T) {
 			c.Fatalf("%s leads", leader.addr)
 		}
 		c.commit(3, 10)
+	})
+}
+
+// The leader dies as it promotes the new copy. The leaver, a reserve, is elected, and commits the change that takes its own vote.
+func TestALeaderThatLosesItsVoteByAnInheritedChangeSaysSo(t *testing.T) {
+	seeds(t, 4, func(c *testCluster) {
+		p := c.pairWithReserves()
+		clear(c.cut)
+		c.RunFor(3 * time.Second)
+		last := p.a.group().LastIndex()
+		c.propose(member.Change{Op: member.Promote, Replica: p.d.group().ID()})
+		c.net.Lose = func(_, to string) bool { return to == p.a.addr }
+		c.await("all have the change", time.Second, func() bool {
+			return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.group().LastIndex() == last })
+		})
+		c.kill(p.a)
+		p.c.loop.Post(func() { p.c.group().step(raftpb.Message{Type: raftpb.MsgTimeoutNow}) })
+		c.await("the leaver loses its vote", time.Second, func() bool { return !p.c.group().members.isVoter() })
+		if p.c.group().VotedForAnother() {
+			c.Fatal("the scene is not set: another was elected")
+		}
+		c.await("a leader", 350*time.Millisecond, func() bool { return c.findLeader() != nil })
+	})
+}
+
+func TestAHandoverEndsWhenItsHeirRestarts(t *testing.T) {
+	seeds(t, 3, func(c *testCluster) {
+		l, heir := c.leader(), c.nodes[1]
+		c.commit(1, 10)
+		c.RunFor(3 * time.Second)
+		heir.loop.Pause()
+		l.loop.Post(func() { l.group().HandOver(heir.group().ID()) })
+		c.RunFor(10 * time.Millisecond)
+		c.kill(heir)
+		c.start(heir)
+		c.await("it leads again", 200*time.Millisecond, l.group().Leading)
 	})
 }

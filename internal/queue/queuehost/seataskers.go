@@ -1,6 +1,7 @@
 package queuehost
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,21 +16,24 @@ import (
 // shelfPatience is how long gateways wait for a shelf to get a leader. Its seats then wake, in case only some other seat holds it up.
 const shelfPatience = 5 * time.Second
 
-// seatAskers are the gateways that have asked a shelf's copy for a leader, while it knew of none.
+// seatAskers are the gateways that have asked a shelf's copy for a leader, while it knew of none or named one that they doubt.
 type seatAskers struct {
 	byQueue map[ident.Group][]asker
-	since   time.Duration
+	since   time.Duration // when the first asked while it knew of none
 }
 
 // sendOn answers a request for a seat of a shelf that does not lead. It reports false if the seat must wake for it after all.
 func (s *Shelf) sendOn(gateway ident.Node, head protocol.Header, seat int, req *protocol.Request) bool {
 	now, a, clientWaits := s.host.loop.Now(), &s.askers, req.Count > 0 || req.Waits
-	if s.seats.Leader() == 0 {
-		if a.byQueue == nil {
-			*a = seatAskers{byQueue: map[ident.Group][]asker{}, since: now}
-		}
-		if clientWaits && now-a.since >= shelfPatience {
+	isLeaderless := s.seats.Leader() == 0
+	if isLeaderless {
+		if a.since = cmp.Or(a.since, now); clientWaits && now-a.since >= shelfPatience {
 			return false
+		}
+	}
+	if isLeaderless || clientWaits && req.Doubt {
+		if a.byQueue == nil {
+			a.byQueue = map[ident.Group][]asker{}
 		}
 		others := slices.DeleteFunc(a.byQueue[head.Group], func(o asker) bool { return o.gateway == gateway })
 		a.byQueue[head.Group] = append(others, asker{gateway, head.Epoch, now})

@@ -509,3 +509,25 @@ func TestABlackoutBeforeAMoveWakesNoSeat(t *testing.T) {
 		s.expectEach(s.filled())
 	})
 }
+
+// The followers name the silent leader until they find it down. The gateway's next question would come up to a second after the election.
+func TestAGatewayThatDoubtsAShelfsLeaderIsToldOfTheNext(t *testing.T) {
+	withShelves(t, func(s *shelved) {
+		q := s.queues[0]
+		copies := s.seatsOf(q)
+		stale := *q
+		stale.Desired = []ident.Node{copies[1].Mesh.Self(), copies[2].Mesh.Self()}
+		copies[0].loop.Pause()
+		c := s.client(s.via, &stale)
+		c.send("more")
+		leads := func(n *machine) bool {
+			shelf, _ := n.Raft.Shelves().Seat(q.Group)
+			return shelf == nil || shelf.Leading()
+		}
+		s.await("the next leader", func() bool { return slices.ContainsFunc(copies[1:], leads) })
+		s.RunFor(50 * time.Millisecond)
+		if _, isConfirmed := c.fates[1]; !isConfirmed {
+			s.Error("the gateway has not found it")
+		}
+	})
+}

@@ -22,7 +22,8 @@ func TestOperatorsToolsKeepValuesExactOrRefuseThem(t *testing.T) {
 	c.queue("q", table{"x-max-length": int64(1234567890123456789)})
 
 	for _, fields := range []string{
-		`"properties": {"colour": "red"}`, `"properties": {"headers": {"n": 1e999}}`, `"properties": {"headers": {"n": 18446744073709551616}}`,
+		`"payload": "", "properties": {"colour": "red"}`, `"payload": "", "properties": {"headers": {"n": 1e999}}`,
+		`"payload": "", "properties": {"headers": {"n": 18446744073709551616}}`, `"properties": {}`, `"payload": null`,
 		`"payload": "\ud83d"`, "\"payload\": \"\xff\"",
 	} {
 		body := `{"routing_key": "q", "payload_encoding": "string", ` + fields + `}`

@@ -61,6 +61,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [http-publish-without-a-payload](http-publish-without-a-payload.md) | A publish over HTTP without `payload` stores an empty message |
 | [console-leaves-out-four-things](console-leaves-out-four-things.md) | The console leaves out bytes, a client's name, clients on a drained node, and the end of a purge |
 | [needless-refusals](needless-refusals.md) | Slow metadata can refuse what should pass |
 | [auto-delete-exchange-outlives-its-queue](auto-delete-exchange-outlives-its-queue.md) | An auto-delete exchange can outlive its last queue |

@@ -9,3 +9,4 @@
 | `core`: `TestAPublishWithQoS2ComesOnceAlthoughItIsResentOnANewConnection` | It was expected to fail. The repeat now has DUP, and there are four kinds of end. | MQTT demands DUP on a repeat. Without it the publish may be the first of a client that has restarted. |
 | `broker`: the rig's metadata | Its answer for a missing queue says since when none has been deleted. | The real one does, which `controller`'s `TestALookupSaysForHowLongItsNameHasHadNoQueue` shows. |
 | `interop`: the console's two scenes with a purge | They wait for the purge's answer, and close it. | The dialog used to close without a word. |
+| `interop`: the refused publishes in `exact_test.go` | Three have an empty payload, and two new ones have none. | They would otherwise be refused for that alone. |

@@ -114,10 +114,18 @@ func (m Message) encode() (amqp.Message, error) {
 }
 
 func (a *API) publish(r *http.Request) (any, error) {
-	var doc Message
-	if err := read(r, &doc); err != nil {
+	var body struct {
+		Message
+		Payload *string `json:"payload"`
+	}
+	if err := read(r, &body); err != nil {
 		return nil, err
 	}
+	if body.Payload == nil {
+		return nil, badRequest(`the body lacks "payload"; give "" for an empty message`)
+	}
+	doc := body.Message
+	doc.Payload = *body.Payload
 	if doc.Exchange = part(r, "name"); doc.Exchange == "amq.default" {
 		doc.Exchange = ""
 	}

@@ -173,7 +173,12 @@ func (c *Core) followVerdict() {
 		return
 	}
 	if v.Part != verdict.None && !v.Sick {
-		c.config.Log.Info("this node was slower than its peers, so they take over its busy queues for a while", "part", v.Part.String())
+		log := c.config.Log.With("part", v.Part.String())
+		if v.Part == verdict.Links {
+			links := c.Mesh.Sickness.SurveyLinks()
+			log = log.With("links", links.Healthy, "slow", links.Slow, "slow_again", links.Recurring, "lag", c.Mesh.Lag().Round(time.Millisecond))
+		}
+		log.Info("this node was slower than its peers, so they take over its busy queues for a while")
 	}
 	c.examiner.verdict = v
 	c.Mesh.Sickness.SetSick(v.Part != verdict.None)

@@ -55,7 +55,7 @@ func (w *width) adjust(now, loopLag, linkLag time.Duration, isBehind bool) {
 	in := &w.inside
 	in.endPeriod(now)
 	w.loopLag += (loopLag - w.loopLag) / 4
-	w.baseline.note(in, w.isNarrow)
+	w.baseline.note(in, w.isNarrow, isBehind)
 	in.slowAfter = 2 * max(insideTarget, w.baseline.target())
 
 	isOverloaded := max(loopLag, linkLag) >= busyLag && in.isSlow && in.held > widthMin
@@ -82,8 +82,8 @@ type baseline struct {
 	// so the door always lets it in. It wears off behind a narrow door, since the cluster may have lost some of its capacity.
 	carried int64
 	// These describe the present round of baselinePeriods.
-	times             [baselinePeriods]time.Duration
-	periods, unloaded int
+	times                     [baselinePeriods]time.Duration
+	periods, unloaded, behind int
 }
 
 const baselinePeriods = int(time.Second / doorPeriod)
@@ -92,9 +92,11 @@ const baselinePeriods = int(time.Second / doorPeriod)
 func (b *baseline) target() time.Duration { return b.taken * 3 / 2 }
 
 // note follows each period.
-func (b *baseline) note(in *inside, isNarrow bool) {
+func (b *baseline) note(in *inside, isNarrow, isBehind bool) {
 	b.times[b.periods] = in.lastTaken
-	b.periods++
+	if b.periods++; isBehind {
+		b.behind++
+	}
 	if held := in.held - in.express.held; held <= 2*widthMin || isNarrow && held <= b.carried*5/4 {
 		b.unloaded++
 	}
@@ -104,8 +106,8 @@ func (b *baseline) note(in *inside, isNarrow bool) {
 	slices.Sort(b.times[:])
 	median := b.times[baselinePeriods/2]
 	b.taken = min(b.taken, median)
-	// The cause may be over, which a door that is kept full would never show.
-	isDoubtful := isNarrow && median > b.taken*5/4
+	// The cause may be over, which a door that is kept full would never show. One that has kept up is about to open.
+	isDoubtful := isNarrow && 2*b.behind >= b.periods && median > b.taken*5/4
 	switch {
 	case 4*b.unloaded >= 3*b.periods:
 		b.taken, b.isGuess = median, isNarrow
@@ -121,7 +123,7 @@ func (b *baseline) note(in *inside, isNarrow bool) {
 	} else {
 		b.carried = int64(in.perSecond * b.target().Seconds())
 	}
-	b.periods, b.unloaded = 0, 0
+	b.periods, b.unloaded, b.behind = 0, 0, 0
 }
 
 // A period numbers the doorPeriods, from 1.

@@ -121,6 +121,21 @@ func TestASlowSpellOnADistantClusterPutsNobodyFarBehind(t *testing.T) {
 	}
 }
 
+func TestAGuessIsGivenUpOnlyWhileMessagesWait(t *testing.T) {
+	const guess = 100 * time.Millisecond
+	for isBehind, want := range map[bool]time.Duration{true: guess / 2, false: guess} {
+		b, in := baseline{taken: guess, isGuess: true}, newInside()
+		in.enter(4*widthMin, false)
+		in.lastTaken = guess * 7 / 5
+		for range baselinePeriods {
+			b.note(&in, true, isBehind)
+		}
+		if b.taken != want {
+			t.Errorf("with a line: %v, the baseline is %v", isBehind, b.taken)
+		}
+	}
+}
+
 // A node with a longer target pushes the others aside. If they take that for a baseline, all targets grow without end.
 func TestNodesThatShareAFullClusterDoNotOutbidEachOther(t *testing.T) {
 	var busyUntil time.Duration

@@ -92,6 +92,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [trunks](trunks.md) | what the writes between machines carry; one link for each pair of machines, and what it gains and costs |
 | [busy-queues-at-a-distance](busy-queues-at-a-distance.md) | each window on the way of a busy queue, and the one that bound |
 | [the-door-at-a-distance](the-door-at-a-distance.md) | why the busiest queues fell behind at a round trip of 27 ms; nodes that outbid each other |
+| [busy-queues-on-a-crowded-network](busy-queues-on-a-crowded-network.md) | why no wider window would have helped at full size; BBR, and a door that gave up its baseline too soon |
 | [packets](packets.md) | where the CPU goes on separate machines, and frames kept apart; overturns "never waits for more" in [scale](scale.md) |
 | [fewer-packets](fewer-packets.md) | one connection for both directions, few sets of nodes, and leaders near publishers; why half the CPU is out of reach |
 | [one-way-cuts](one-way-cuts.md) | what a blocked peer port did to a shared connection, and why each direction has its own again |

@@ -64,6 +64,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [http-publish-without-a-payload](http-publish-without-a-payload.md) | A publish over HTTP without `payload` stores an empty message |
 | [console-leaves-out-four-things](console-leaves-out-four-things.md) | The console leaves out bytes, a client's name, clients on a drained node, and the end of a purge |
 | [needless-refusals](needless-refusals.md) | Slow metadata can refuse what should pass |
+| [sound-nodes-blame-their-links](sound-nodes-blame-their-links.md) | On a large and crowded network, sound nodes blame their own links |
 | [auto-delete-exchange-outlives-its-queue](auto-delete-exchange-outlives-its-queue.md) | An auto-delete exchange can outlive its last queue |
 | [deleted-administrator-can-waive](deleted-administrator-can-waive.md) | A deleted administrator can run `proceed-without` at a node that missed the deletion |
 | [traded-result-takes-another-route](traded-result-takes-another-route.md) | A result's second try was lost if it took another route |

@@ -8,7 +8,7 @@ import (
 )
 
 // avoidBBR gives a connection Linux's usual congestion control if the system prefers BBR. That sizes its window by the quickest
-// round trip, so where most take several times as long, a busy queue's messages wait in the socket with all that is behind them.
+// round trip, so where most take several times as long, a busy queue's messages wait in the socket, ahead of all others.
 // See journal/busy-queues-on-a-crowded-network.md.
 func avoidBBR(c net.Conn) {
 	raw, err := c.(*net.TCPConn).SyscallConn()

@@ -5,11 +5,13 @@ A bare round trip took 31 ms, with a p99 of 110, where the idle network took 2. 
 
 ## It was not the session's window
 
-The gateway's session was full, with 8 MiB on their way, so each message was inside for about 650 ms. That looks like a window that is too small. But:
+Its first gateway's door was narrow for 18 s of the first 29, and that node then let its clients go, [on a false verdict](bugs/sound-nodes-blame-their-links.md). The metrics begin later, and are the second gateway's.
+
+That gateway's session was full, with 8 MiB on their way, so each message was inside for about 650 ms. That looks like a window that is too small. But:
 
 - For four seconds that node's door was narrow, and about half as much was inside. The rate stayed the same. So the rest only stood in a line, and a wider window would have lengthened it.
 - The links that were [bypassed](../docs/operations.md#when-a-link-breaks) again and again were mostly those of the few nodes with the heaviest flows.
-- At a pass of 130 ms [each of our windows](busy-queues-at-a-distance.md) lets in 60,000 a second or more, while the door is open. It was open for most of the time.
+- At a pass of 130 ms [each of our windows](busy-queues-at-a-distance.md) lets in 60,000 a second or more, while the door is open. It was open for most of that time.
 
 So one connection, or one pair of machines, carried only 8 to 14 MB/s. The run recorded neither TCP's state nor a bare stream, so **which of the two it was is not known.** No window was changed.
 

@@ -7,4 +7,5 @@
 | `core`: `TestMovesYieldToANodeThatLagsAndTheDrainStillEnds` | It counts the moves that the lagging node takes part in, against the same bound of three. It also requires that the others go on. The lag begins 1 s before the drain, and not 3 s. | A lag that has lasted for three of the last five seconds is now usual. |
 | `core`: `TestMovesAddLittleToTheLagOfANodeThatIsShortOfCPU` | new | It takes over the case of a node that lagged before the drain. Its lag grows with its moves, as a starved node's does. |
 | `sched`: `TestTheWindowFollowsTheLag` | now `TestTheWindowFollowsTheLagThatMovesAdd`, and `TestLagClosesTheWindowWithinTwoSeconds` | The window's fields are gone. The same course is played through two schedulers, at four usual lags. |
-| `sched`: `TestSlowConfirmsDoNotRaiseTheLeastRate` | The same 50 ms of lag are given as the loop's. | `WatchLag` now tells the loop from the links. |
+| `sched`: `TestSlowConfirmsDoNotRaiseTheLeastRate` | The node that must not start faster lags by 200 ms in a move, and not by 50 ms at rest. | A node that is only short of CPU is guarded by its windows. With a slow start as well, it ended a rack's drain seconds after the others. |
+| `steward`: `TestAStepWaitsForTheEvidenceThatItDependsOn` | A transferee must have been reached since the last change was proposed, and not since it was committed. | The answer to that change is such a round trip. A second one cost each handover 60 ms, or 200 if the first answer had aged meanwhile. |

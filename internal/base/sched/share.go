@@ -122,6 +122,8 @@ type flow struct {
 	lane  *Lane
 	// borne is the mean rate that the pool has lately had, for each of its nodes, and best is the highest that it has been.
 	borne, best Cost
+	// By the pool's last answer, each of its nodes has meanRate for meanBacklog. Both are zero if this node has no share.
+	meanRate, meanBacklog Cost
 	// floor is the mean of the floors that the pool has last stated.
 	floor Cost
 	// In this rest period a run of work has or has not begun, and the pool has stated so many rates, with that sum.
@@ -287,7 +289,7 @@ func (f *flow) terms() terms {
 	}
 	t, part := pace.terms(), min(max(startNodes/Cost(f.share.pool.Nodes()), startPartMin), 1)
 	t.least = t.start * part * probePart
-	if f.startsMoves() && !f.share.scheduler.gauge.isStrained { // Confirms that are slow for distance or disks leave room for moves, and those that lag do not.
+	if f.startsMoves() && !f.share.scheduler.gauge.wasOver() { // Confirms that are slow for distance or disks leave room for moves, and those that moves slow do not.
 		part = max(part, min(Cost(f.share.confirms.atRest-quickConfirm)/Cost(slowConfirm), startPartMax))
 	}
 	t.start = min(t.start*part, t.most)
@@ -301,6 +303,8 @@ func (f *flow) fill(elapsed time.Duration) {
 			elapsed = 2 * wave
 		} else if !f.hadBacklog {
 			f.rate = max(f.rate, f.terms().start)
+		} else if f.startsMoves() && f.meanBacklog > 0 { // Moves that have come since need not wait for the next answer.
+			f.rate = max(f.rate, min(f.meanRate*min(backlog/f.meanBacklog, 1), f.terms().most))
 		}
 		f.hadBacklog = true
 		f.share.reviewSoon()
@@ -323,7 +327,7 @@ func (f *flow) activate() (restarted bool) {
 	now := f.share.scheduler.loop.Now()
 	if restarted = f.rate == 0 || f.activeAt == 0 || now-f.activeAt >= f.share.period()+calmAfter; restarted {
 		f.rate = f.terms().start
-		f.borne, f.best, f.began = f.rate, f.rate, true
+		f.borne, f.best, f.began, f.meanRate, f.meanBacklog = f.rate, f.rate, true, 0, 0
 	}
 	f.activeAt = now
 	return restarted
@@ -357,9 +361,10 @@ func (f *flow) follow(own, sum Claim, clients Tally) {
 	}
 	all, allLeast := sum.Rate*factor, least*Cost(sum.Nodes)
 	if own.Nodes == 0 || sum.Backlog < own.Backlog {
-		f.rate = max(f.rate*min(factor, 1), least)
+		f.rate, f.meanRate, f.meanBacklog = max(f.rate*min(factor, 1), least), 0, 0
 	} else {
 		f.rate = min(max(max(all, allLeast)*own.Backlog/sum.Backlog, floorMin), t.most)
+		f.meanRate, f.meanBacklog = max(all, allLeast)/Cost(sum.Nodes), sum.Backlog/Cost(sum.Nodes)
 	}
 	if sum.Nodes > 0 {
 		f.floor = sum.Floor / Cost(sum.Nodes)

@@ -272,3 +272,20 @@ func TestAFewMovesStartAtOnce(t *testing.T) {
 		t.Errorf("they took %v", last)
 	}
 }
+
+// A plan reaches a node in parts, and elections bring it more moves. Where confirms are slow, the pool's next answer is far off.
+func TestANodesShareFollowsMovesThatComeLate(t *testing.T) {
+	f := newFleet(Balanced, 48, 1e6)
+	f.base = 130 * time.Millisecond
+	f.RunFor(20 * time.Second)
+	f.order(Drain, 4000)
+	late, period := f.moves[2], f.moves[2].flow.share.period()
+	late.left = 300
+	f.RunUntil(time.Minute, func() bool { return late.done > 0 && late.flow.rate < late.flow.terms().start/4 })
+	before, usual := late.done, f.moves[4].done
+	late.left += 3000
+	late.Wake()
+	if f.RunFor(period * 3 / 4); late.done-before < (f.moves[4].done-usual)*3/4 {
+		t.Errorf("it has started %d moves, and a node with as many %d", late.done-before, f.moves[4].done-usual)
+	}
+}

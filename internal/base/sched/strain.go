@@ -78,6 +78,8 @@ func (g *gauge) now() time.Duration { return g.scheduler.loop.Now() }
 // isOver reports whether moves have added too much.
 func (g *gauge) isOver() bool { return g.now() < g.movesUntil && g.strain.headroom() <= 0 }
 
+func (g *gauge) wasOver() bool { return g.now() < g.overUntil }
+
 // learn ends a rest period.
 func (g *gauge) learn() {
 	g.usual.learn(&g.strain.Usual)
@@ -106,7 +108,7 @@ func (g *gauge) review() {
 		g.overUntil = now + strainMemory
 	}
 	hasLittle := g.strain.UsualOfLoop >= crowdedLag || g.strain.headroom() <= 0
-	isStrained, period := now < g.overUntil || hasLittle && (hasMoves || g.scheduler.isServing()), restPeriod
+	isStrained, period := g.wasOver() || hasLittle && (hasMoves || g.scheduler.isServing()), restPeriod
 	if hasMoves {
 		period = tellPeriod
 	}

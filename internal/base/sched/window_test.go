@@ -36,7 +36,8 @@ func TestSlowConfirmsDoNotRaiseTheLeastRate(t *testing.T) {
 	if b.least != a.least || b.start <= a.start {
 		t.Errorf("with quick confirms the terms are %+v, and with distant copies %+v", a, b)
 	}
-	slow.moves[0].n.WatchLag(func() Lags { return Lags{Loop: 50 * time.Millisecond} }, func(Strain) {})
+	slow.moves[0].n.WatchLag(func() Lags { return Lags{Loop: 2 * addedLagMax} }, func(Strain) {})
+	slow.moves[0].n.NoteMove()
 	if slow.RunFor(5 * time.Second); slow.moves[0].flow.terms().start != a.start {
 		t.Errorf("a node that lags starts at %v", slow.moves[0].flow.terms().start)
 	}

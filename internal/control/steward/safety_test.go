@@ -26,7 +26,7 @@ func newScene(roles string, desired ...ident.Node) *scene {
 	for i, role := range roles {
 		s.view.Config.Members = append(s.view.Config.Members, member.Member{Replica: ident.Replica(i + 1), Node: ident.Node(i + 1), Voter: role == 'v'})
 		s.view.Health = append(s.view.Health, reconcile.Health{Live: true, Ready: true})
-		s.members = append(s.members, memberEvidence{tripIsRecent: true, tripSinceChange: true})
+		s.members = append(s.members, memberEvidence{tripIsRecent: true, tripSinceChange: true, tripSinceStep: true})
 	}
 	return s
 }
@@ -65,8 +65,9 @@ func TestAStepWaitsForTheEvidenceThatItDependsOn(t *testing.T) {
 		{"a quiet learner that every quorum would need", repair, func(s *scene) { s.node(4).silence = 300 * time.Millisecond }, true, nil},
 		{"a quiet transferee", handover, func(s *scene) { s.node(2).silence = 60 * time.Millisecond }, true, nil},
 		{"a transferee last reached before the last change", handover, func(s *scene) {
-			s.node(2).tripSinceChange = false
+			s.node(2).tripSinceChange, s.node(2).tripSinceStep = false, false
 		}, true, []ident.Node{2}},
+		{"a transferee last reached by the last change", handover, func(s *scene) { s.node(2).tripSinceChange = false }, false, nil},
 		{"a quiet bystander to a handover", handover, func(s *scene) { s.node(3).silence = time.Second }, false, nil},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -190,3 +190,41 @@ func TestTimeOfAReplacement(t *testing.T) {
 		})
 	}
 }
+
+// A leaver that leads hands over in the middle of its move. If its successor is near, that one's answer has aged by the time that the change commits.
+func TestALeaverHandsOverOnTheAnswersToItsLastChange(t *testing.T) {
+	const trip = 70 * ms
+	for _, toNewcomer := range []time.Duration{trip / 2, ms} {
+		r := newRig(t, 1, 4)
+		first, leaver, newcomer := r.nodes[0], r.nodes[2], r.nodes[3]
+		r.do(first, meta.SetMaintenance{Selection: selectionOf([]*machine{newcomer}), On: true})
+		for i := range 60 {
+			r.declare(first, fmt.Sprint("q", i))
+		}
+		r.converge(first)
+		r.net.Delay = func(from, to string) time.Duration {
+			if from == newcomer.name || to == newcomer.name {
+				return toNewcomer
+			}
+			return trip / 2
+		}
+		waited := map[ident.Group]time.Duration{}
+		r.every(ms, func() {
+			for _, g := range leaver.Raft.Replicas() {
+				if g.Leading() && g.Config().HasReserves() && g.GroupID() != ident.MetaGroup {
+					waited[g.GroupID()] += ms
+				}
+			}
+		})
+		first.loop.Post(func() {
+			first.Feed.Do(meta.Drain{Selection: selectionOf([]*machine{leaver})}, func(meta.Result, error) {})
+			first.Feed.Do(meta.SetMaintenance{Selection: selectionOf([]*machine{newcomer})}, func(meta.Result, error) {})
+		})
+		r.await("the drain", leaver.bare)
+		for g, d := range waited {
+			if d > trip*2/3 {
+				t.Fatalf("with %v to the newcomer, queue %v waited for %v", toNewcomer, g, d)
+			}
+		}
+	}
+}

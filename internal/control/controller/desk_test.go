@@ -26,6 +26,7 @@ const deskNodes, deskRacks = 48, 6
 type desk struct {
 	t     testing.TB
 	world *virtual.World
+	loop  *virtual.Loop
 	m     *Machine
 	// firsts has the first cell of each machine, and nodes the cells that take queues.
 	firsts, nodes []ident.Node
@@ -59,6 +60,7 @@ func (l deskLoop) Go(work, done func()) { l.Loop.Go(work, func() { l.d.timed(don
 func newDesk(t testing.TB) *desk {
 	d := &desk{t: t, world: virtual.NewWorld(1), timed: func(turn func()) { turn() }}
 	l := d.world.NewLoop()
+	d.loop = l
 	mesh, _ := memnet.New(d.world).Mesh(l, memnet.NewStore(), 0, peer.Options{Addr: "n0"})
 	d.world.RunFor(time.Second)
 	d.m = New(deskLoop{l, d}, mesh, Options{}).Machine(d)

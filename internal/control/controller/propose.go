@@ -16,6 +16,8 @@ import (
 const (
 	entryRequestsMax = 1000
 	entryBytesMax    = 128 << 10
+	// placementsPerLargeEntry take some tens of milliseconds, both to plan and to apply.
+	placementsPerLargeEntry = 4096
 	// settleGather lets moves that end at about the same time share an entry.
 	settleGather = 40 * time.Millisecond
 	busyRetry    = 20 * time.Millisecond
@@ -87,12 +89,11 @@ func (pr *proposer) groupsPerEntry() int { return max(150, 2*len(pr.state.Nodes.
 // placementsPerEntry is groupsPerEntry for a plan that somebody waits for. Each entry costs it a round trip and a sync,
 // so loops without clients take large ones, which hold them for about as long as those do. See journal/the-metadata-in-a-drain.md.
 func (pr *proposer) placementsPerEntry() int {
-	const withoutClients = 4096
 	servesClients := func(id ident.Node) bool { n, _ := pr.state.Nodes.Get(id); return !n.IsBare() }
 	if slices.ContainsFunc(pr.voters(), servesClients) {
 		return pr.groupsPerEntry()
 	}
-	return max(withoutClients, pr.groupsPerEntry())
+	return max(placementsPerLargeEntry, pr.groupsPerEntry())
 }
 
 func (pr *proposer) settle(s meta.Settlement) {

@@ -70,12 +70,19 @@ type asked struct {
 	from    *node
 	boot    ident.Boot // the run of from that has asked
 	request *protocol.Request
+	held    *heldReply // nil unless it was read before its barrier
+}
+
+// heldReply keeps an answer until a barrier shows that the state was current when the question came.
+type heldReply struct {
+	msg      []byte
+	isProven bool
 }
 
 func (q asked) key() requestKey { return requestKey{q.from.ID, q.request.ID} }
 
 func (a *answerer) onRequest(n *node, request *protocol.Request) {
-	q := asked{n, n.Boot, request}
+	q := asked{from: n, boot: n.Boot, request: request}
 	if _, again := a.open[q.key()]; again || len(a.open) >= openMax {
 		return
 	}
@@ -109,6 +116,8 @@ func (a *answerer) onRequest(n *node, request *protocol.Request) {
 		} else {
 			a.proposer.barrier(func() { a.read(q) })
 		}
+	case protocol.Preview:
+		a.readBesideBarrier(q)
 	case protocol.Lease:
 		a.proposer.leasing = true
 		a.lessor.expect(n.ID)
@@ -116,6 +125,18 @@ func (a *answerer) onRequest(n *node, request *protocol.Request) {
 	default:
 		a.proposer.barrier(func() { a.read(q) })
 	}
+}
+
+// readBesideBarrier is for an answer that takes about as long to work out as an entry takes. The state has all that this leader
+// has confirmed to anybody, so only another leader could have made it stale, and the barrier rules that out afterwards too.
+func (a *answerer) readBesideBarrier(q asked) {
+	q.held = new(heldReply)
+	a.proposer.barrier(func() {
+		if q.held.isProven = true; q.held.msg != nil {
+			a.sendReply(q, q.held.msg)
+		}
+	})
+	a.read(q)
 }
 
 // read answers a question from a state that is known to be current.
@@ -397,6 +418,10 @@ func (q asked) encode(reply protocol.Reply, raised version.Number) []byte {
 }
 
 func (a *answerer) sendReply(q asked, msg []byte) {
+	if q.held != nil && !q.held.isProven {
+		q.held.msg = msg
+		return
+	}
 	delete(a.open, q.key())
 	a.sendAnySize(q.from.ID, msg)
 }

@@ -42,6 +42,8 @@ const (
 	// The witnesses are asked witnessesLater than the target, and two round trips. A node that has stood still for all that time is sick.
 	witnessesLater = 450 * time.Millisecond
 	witnessesMax   = 7
+	// While a target owes an answer, it is judged this often. Its share of a drain begins only after the verdict.
+	judgeTargetsEvery = tickPeriod / 5
 )
 
 // targets are the machines that the last plan has left with copies to receive.
@@ -71,7 +73,7 @@ func (all targets) update(left map[ident.Machine]*haul, now time.Duration) {
 
 // noticeMuteTargets finds no more of them once one machine in silentShare is avoided.
 func (p *planner) noticeMuteTargets() {
-	if len(p.targets) == 0 || p.tracker.atRest() {
+	if len(p.targets) == 0 || p.tracker.atRest() && !p.needed {
 		return
 	}
 	var firstCells []*node
@@ -94,10 +96,23 @@ func (p *planner) noticeMuteTargets() {
 		case t.askedAt == 0:
 			t.askedAt = now
 			p.mesh.AnsweredSince(n.ID, now)
-		case avoided < max(len(firstCells)/silentShare, 1) && p.witnessesAnswered(t.askedAt+witnessesLater+2*p.mesh.RoundTrip(n.ID)):
+		case avoided >= max(len(firstCells)/silentShare, 1):
+		case p.witnessesAnswered(t.askedAt + witnessesLater + 2*p.mesh.RoundTrip(n.ID)):
 			p.log.Warn("node does not answer; its new copies go to other nodes, if there are any", "node", n.Name)
 			t.isMute, avoided = true, avoided+1
+		case now+tickPeriod > t.askedAt+witnessesLater && !p.targetsTimer.Pending():
+			p.targetsTimer = p.after(judgeTargetsEvery, func() {
+				p.reviewTargets()
+				p.finished()
+			})
 		}
+	}
+}
+
+// reviewTargets has a plan made if a node begins or ceases to be avoided.
+func (p *planner) reviewTargets() {
+	if p.noticeMuteTargets(); p.reviewAvoided() {
+		p.placed()
 	}
 }
 

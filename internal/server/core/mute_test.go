@@ -89,6 +89,23 @@ func TestAHungTargetIsGivenUpLongBeforeSlowLinksLetItBeMarkedDown(t *testing.T) 
 	})
 }
 
+// A target needs 0.45 s and two round trips to be mute, and the witnesses one more. None of that waits for the plan's commit, or for a tick.
+func TestAHungTargetIsAskedAsSoonAsItIsPlannedFor(t *testing.T) {
+	t.Parallel()
+	eachSwap(t, 40, 0, func(s *swap) {
+		s.crowd(130 * ms)
+		s.targets[0].loop.Pause()
+		s.RunFor(300 * ms)
+		s.log.Reset()
+		s.begin()
+		s.await("a plan", func() bool { return strings.Contains(s.log.String(), "planned moves") })
+		plannedAt := s.Now()
+		if s.await("the verdict", s.foundMute); s.Now()-plannedAt > 500*ms+3*2*130*ms {
+			s.Errorf("the verdict came %v after the plan", s.Now()-plannedAt)
+		}
+	})
+}
+
 func TestAMuteTargetKeepsTheLargeCopiesThatItHasBegunToFetch(t *testing.T) {
 	t.Parallel()
 	eachSwap(t, 40, 16, func(s *swap) {

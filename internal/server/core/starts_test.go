@@ -128,12 +128,26 @@ func TestLeadersDoNotBuryANodeThatHasReturned(t *testing.T) {
 // Its state is large by then, so without the quiet the log would have to grow far longer first.
 func TestIdleMetadataLeavesLittleToReplay(t *testing.T) {
 	t.Parallel()
+	checkLittleToReplay(t, func(r *rig) { r.RunFor(10 * time.Second) })
+}
+
+func TestMetadataThatIsOnlyAskedLeavesLittleToReplay(t *testing.T) {
+	t.Parallel()
+	checkLittleToReplay(t, func(r *rig) {
+		for range 20 {
+			r.listQueues(r.nodes[0])
+			r.RunFor(500 * time.Millisecond)
+		}
+	})
+}
+
+func checkLittleToReplay(t *testing.T, afterDeclares func(*rig)) {
 	r := newRig(t, 1, 3, func(c *Config) { c.SegmentBytes = 4 << 20 })
 	via := r.nodes[0]
 	for i := range 3500 {
 		r.declare(via, fmt.Sprint(i, strings.Repeat("q", 200)))
 	}
-	r.RunFor(10 * time.Second)
+	afterDeclares(r)
 	for _, n := range r.nodes {
 		s := n.Log.Stream(ident.MetaGroup)
 		if c, _ := s.ReadCheckpoint(); s.LastIndex()-c.Index > 100 {

@@ -10,10 +10,12 @@ import (
 
 // order gives a command through any node. It may well be refused.
 func (c *cluster) order(cmd meta.Command) {
-	n := c.any(c.serving)
-	if n == nil {
-		return
+	if n := c.any(c.serving); n != nil {
+		c.orderThrough(n, cmd)
 	}
+}
+
+func (c *cluster) orderThrough(n *node, cmd meta.Command) {
 	c.tell("OPERATOR, through %s: %T%+v", n.name, cmd, cmd)
 	n.loop.Post(func() {
 		n.Feed.Do(cmd, func(_ meta.Result, err error) {

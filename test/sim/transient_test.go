@@ -298,7 +298,7 @@ func TestATransientQueueGoesOnOnceTheTargetThatItAwaitsIsGivenUp(t *testing.T) {
 		s.pass(time.Second)
 		s.net.NoRelays = true
 		mend := s.sever(listed(first), listed(second))
-		s.drain(first)
+		s.orderThrough(first, meta.Drain{Selection: named(first)}) // It may lead the metadata, which second cannot reach then.
 		s.await("a move", time.Minute, func() bool { return record().Desired[0] == second.Mesh.Self() })
 		s.cutPower(second)
 		s.cutPower(first)

@@ -359,3 +359,30 @@ func TestADrainIsPlannedAroundASilentNodeBeforeThatIsMarkedDown(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeClusterMarksASilentLeaverDownAsSoonAsASmallOne(t *testing.T) {
+	r := newRig(t, 1, 260, 10)
+	r.declare(260)
+	r.converge(30 * time.Second)
+	leavers := slices.DeleteFunc(slices.Clone(r.hosts), func(h *host) bool { return h.rack != r.bystander().rack || h.copies[ident.MetaGroup] != 0 })
+	var names []string
+	for _, h := range leavers {
+		names = append(names, h.name)
+	}
+	leader, silent := r.metaLeader(), leavers[0]
+	r.world.RunFor(3 * time.Second) // Only the rare heartbeats are heard by now.
+	silent.cut = true
+	began := r.world.Now()
+	leader.do(meta.Drain{Selection: named(names...)})
+	r.until("the mark", 5*time.Second, func() bool {
+		return slices.ContainsFunc(leader.control.Nodes(), func(n meta.Node) bool {
+			if !leader.mesh.Alive(n.ID) && n.ID != silent.id() {
+				t.Fatalf("%s is taken for dead", n.Name)
+			}
+			return n.Down
+		})
+	})
+	if took := r.world.Now() - began; took > 1500*time.Millisecond {
+		t.Errorf("it took %v", took)
+	}
+}

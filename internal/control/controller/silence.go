@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
+	"github.com/drover-mq/drover/internal/control/meta"
 )
 
 // The planner acts on silence before a node is marked down, since it risks only some small moves. See journal/a-hung-target.md.
@@ -113,6 +114,26 @@ func (p *planner) noticeMuteTargets() {
 func (p *planner) reviewTargets() {
 	if p.noticeMuteTargets(); p.reviewAvoided() {
 		p.placed()
+	}
+	p.watchClosely()
+}
+
+// closelyWatchedMax is the size of cluster up to which all nodes are judged that promptly.
+const closelyWatchedMax = 100
+
+// watchClosely has the leavers, and the targets that owe an answer, judged as promptly as in a small cluster. A drain
+// ends only once its silent leavers are marked down, and a new leader waits for every silent node that is not.
+func (p *planner) watchClosely() {
+	chosen := map[*node]bool{}
+	for _, n := range p.roster.nodes {
+		t := p.targets[n.ID.Machine()]
+		if n.watched && !n.Down && (n.State == meta.Draining || t != nil && t.askedAt != 0) {
+			chosen[n] = true
+		}
+	}
+	for _, record := range p.state.Nodes.All() {
+		n := p.roster.nodes[record.ID]
+		p.roster.watchClosely(n, chosen[n] && len(chosen) <= closelyWatchedMax)
 	}
 }
 

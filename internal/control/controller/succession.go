@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -50,4 +51,23 @@ func (s *succession) heir() (heir member.Member, found bool) {
 		}
 	}
 	return heir, placement.FarBusier(float64(self.vitals.ClientLoad), float64(least))
+}
+
+// IsStartingOwnDrain reports whether this node leads the metadata, is being drained, and should not hand over yet. Its successor
+// must hear from every node before it can plan, and would wait for the silent ones. So this leader first commits the plan, sends
+// the members, and has the silent leavers and targets marked down. It takes no longer for that than a successor would wait.
+func (c *Controller) IsStartingOwnDrain() bool {
+	if c.machine == nil || c.machine.leader == nil {
+		return false
+	}
+	l := c.machine.leader
+	self := l.roster.nodes[c.mesh.Self()]
+	if self == nil || self.State != meta.Draining || self.drainedAt == 0 || c.loop.Now()-self.drainedAt >= reportsWait {
+		return false
+	}
+	isSilent := func(n meta.Node) bool {
+		takesPart := n.State == meta.Draining || l.planner.targets[n.ID.Machine()] != nil
+		return takesPart && !n.Down && !n.Hidden() && n.ID != self.ID && (!c.mesh.Alive(n.ID) || c.mesh.HeardAt(n.ID) <= self.drainedAt)
+	}
+	return !l.planner.upToDate() || len(l.tracker.owedNodes) > 0 || l.tracker.isPacking || slices.ContainsFunc(l.state.Nodes.All(), isSilent)
 }

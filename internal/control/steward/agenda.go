@@ -27,6 +27,19 @@ type agenda struct {
 	quiet []*group // see touchInTurn
 	// troubled are the groups that time alone may change something for.
 	troubled []*group
+	shortly  *loop.Timer // see touchShortly
+}
+
+// touchShortly is for the one group that waits for something which has no event.
+func (a *agenda) touchShortly(w *group) {
+	const pause = 20 * time.Millisecond
+	if !a.shortly.Pending() {
+		a.shortly = a.loop.After(pause, func() {
+			if a.groups[w.id] == w {
+				a.touch(w)
+			}
+		})
+	}
 }
 
 func (a *agenda) touch(w *group) {

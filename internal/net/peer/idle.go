@@ -18,11 +18,16 @@ func (m *Mesh) use(k *link) {
 	if !k.idle {
 		return
 	}
-	now := m.loop.Now()
-	if m.Heard(k.node) {
+	k.quicken(m.loop.Now(), m.Heard(k.node))
+	k.idle = false
+}
+
+// quicken must come before k's heartbeats cease to be spread out. A peer that is quiet is asked at once, and has the usual time to answer.
+func (k *link) quicken(now time.Duration, isHeard bool) {
+	if isHeard {
 		k.heardUntil = now + silenceLimit
 	}
-	if k.idle = false; !k.asked {
+	if !k.asked {
 		k.quietSince = max(k.quietSince, now-askAfter)
 	}
 }

@@ -3,6 +3,7 @@ package core
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -177,9 +178,16 @@ func TestRestoredVotersDoNotConfirmBesideTheTrueCluster(t *testing.T) {
 }
 
 // The true leader has the higher term, so the restored voters follow it, and learn that they are drained.
+// Now and then they have an election first, in a term above that one. They must then stop confirming, and keep what they have.
 func TestRestoredVotersThatWereDrainedKeepWhatTheyConfirmed(t *testing.T) {
 	for name, restarts := range map[string]int{"in the same run": 0, "after the true disks have had more runs": 6} {
 		t.Run(name, func(t *testing.T) {
+			var followed atomic.Int32
+			t.Cleanup(func() {
+				if followed.Load() == 0 {
+					t.Error("in no seed did they follow the true leader")
+				}
+			})
 			eachSeed(t, 3, func(r *rig) {
 				f := newBlindFork(r, 3, func(f *fork) {
 					for range restarts {
@@ -217,6 +225,16 @@ func TestRestoredVotersThatWereDrainedKeepWhatTheyConfirmed(t *testing.T) {
 						}
 					}
 				}
+				if f.leadsInLaterTerm() {
+					r.expectBlocked(f.restored, f.later[0].Feed.Cluster().Leader)
+					for _, n := range f.restored {
+						if n.Raft.Copies() < 2 && len(wal.ListAside(n.disk)) == 0 {
+							r.Errorf("%s has neither its queue, nor set anything aside", n.name)
+						}
+					}
+					return
+				}
+				followed.Add(1)
 				for _, n := range f.restored {
 					if len(n.Raft.Replicas()) > 0 || len(wal.ListAside(n.disk)) == 0 {
 						r.Errorf("%s has %d copies, and has set aside %v", n.name, len(n.Raft.Replicas()), wal.ListAside(n.disk))
@@ -225,6 +243,15 @@ func TestRestoredVotersThatWereDrainedKeepWhatTheyConfirmed(t *testing.T) {
 			})
 		})
 	}
+}
+
+// leadsInLaterTerm reports whether a restored voter leads the metadata, in a later term than the true leader's.
+func (f *fork) leadsInLaterTerm() bool {
+	trueTerm := f.later[0].Raft.Replica(ident.MetaGroup).Term()
+	return slices.ContainsFunc(f.restored, func(n *machine) bool {
+		own := n.Raft.Replica(ident.MetaGroup)
+		return own != nil && own.Leading() && own.Term() > trueTerm
+	})
 }
 
 // A claim may be late, and its reporter may lag by any amount.

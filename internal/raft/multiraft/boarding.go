@@ -237,9 +237,6 @@ func (ss *Shelves) considerOffer(o *offered) *Replica {
 	default:
 		b.fresh = seat.Set{}
 	}
-	for i := range o.seats.Minus(o.seats.Minus(table.All())).Minus(b.all()).All() {
-		h.askAgainFor(table.Group(i))
-	}
 	if !b.all().IsEmpty() {
 		return ss.create(o, b).replica
 	}

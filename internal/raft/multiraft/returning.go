@@ -1,11 +1,13 @@
 package multiraft
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/raft/member"
+	"github.com/drover-mq/drover/internal/raft/multiraft/seat"
 	"github.com/drover-mq/drover/internal/raft/rejoin"
 )
 
@@ -63,7 +65,12 @@ func (s *Shelf) electsWithout(away *remote) bool {
 		return f == nil || f != away && r.members.present(f)
 	}
 	isElecting := r.Status() == rejoin.Active && r.election.failures < askAgainAfter
-	return away != nil && isElecting && s.hasJustReturned(away) && r.Config().Majority(isOtherAndPresent)
+	if away == nil || !isElecting || !s.hasJustReturned(away) {
+		return false
+	}
+	mesh := r.host.mesh
+	hasSeenItReturn := mesh.Since(away.Node) < mesh.Since(mesh.Self()) // Otherwise this node is the one with the outdated shelves.
+	return hasSeenItReturn && r.Config().Majority(isOtherAndPresent)
 }
 
 // putsOff reports whether a message comes from the copy of a member that has just returned, and is about to be offered the shelf.
@@ -130,10 +137,38 @@ func (s *Shelf) reviewSeatless() {
 	}
 }
 
-// askAgainFor follows an offer that some copies could not board. Their questions may have been put off, and will not be now.
-func (h *Host) askAgainFor(id ident.Group) {
-	if r := h.groups[id]; r != nil && r.rejoin.Inquiring() && r.rejoin.nonce != 0 {
-		r.rejoin.mayBeLost = true
-		r.rejoin.repeatAfter(0)
+// heldQuestion names one that a seat has put off. Its asker repeats it only after a long pause, so the seat answers it if it wakes after all.
+type heldQuestion struct {
+	seat int
+	from ident.Node
+}
+
+func (s *Shelf) holdQuestion(i int, from ident.Node, msg []byte) {
+	if s.held == nil {
+		s.held = map[heldQuestion][]byte{}
+	}
+	s.held[heldQuestion{i, from}] = slices.Clone(msg)
+}
+
+// releaseQuestions follows the wake of some seats.
+func (s *Shelf) releaseQuestions(seats seat.Set) {
+	if len(s.held) == 0 {
+		return
+	}
+	h := s.replica.host
+	for i := range seats.All() {
+		for _, f := range s.replica.members.remotes {
+			if msg, isHeld := s.held[heldQuestion{i, f.Node}]; isHeld {
+				delete(s.held, heldQuestion{i, f.Node})
+				h.loop.Defer(func() { h.receive(f.Node, msg) })
+			}
+		}
+	}
+}
+
+// dropQuestions follows a member's word that it has all the seats aboard. Its shelf asks for them now.
+func (s *Shelf) dropQuestions(from ident.Node) {
+	if maps.DeleteFunc(s.held, func(q heldQuestion, _ []byte) bool { return q.from == from }); len(s.held) == 0 {
+		s.held = nil
 	}
 }

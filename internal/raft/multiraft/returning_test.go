@@ -202,3 +202,24 @@ func TestASlowFollowerHearsOfTheLastCommit(t *testing.T) {
 		c.await("it applies the entry", 3*time.Second, func() bool { return slow.group().applied == l.group().applied })
 	})
 }
+
+// One queue has woken without the follower, which still has it aboard, and takes the asker for one that is about to board.
+func TestAQuestionThatASeatHasPutOffIsAnsweredWhenItWakes(t *testing.T) {
+	eachReturn(t, func(t *testing.T, seed uint64) {
+		h := newHerd(t, seed, 3, 3)
+		a, b, c := h.nodes[0], h.nodes[1], h.nodes[2]
+		h.cutPower(b)
+		h.RunFor(3 * time.Second)
+		h.shelve(a)
+		h.RunFor(time.Second)
+		h.net.NoRelays = true
+		h.net.Lose = func(from, to string) bool { return from != c.addr && to != c.addr } // So no offer comes.
+		h.start(b)
+		h.RunFor(5 * time.Second)
+		if !b.group().rejoin.Silent(c.id()) {
+			t.Fatal("the scene is not set: the seat has answered")
+		}
+		c.loop.Post(func() { c.Wake(testGroup) })
+		h.await("its answer", 50*time.Millisecond, func() bool { return !b.group().rejoin.Silent(c.id()) })
+	})
+}

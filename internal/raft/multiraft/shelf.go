@@ -45,6 +45,7 @@ type Shelf struct {
 
 	// seatless are the members whose answers in the present round of questions name no seat: see reviewSeatless.
 	seatless []member.Member
+	held     map[heldQuestion][]byte
 
 	erased       seat.Set // in this run
 	isDissolving bool

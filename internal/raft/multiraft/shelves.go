@@ -222,6 +222,7 @@ func (ss *Shelves) admit(e envelope, named seat.Set, rest wire.Reader, msg []byt
 	}
 	if leaving.Len() <= wakeBurst {
 		s.wake(leaving)
+		s.dropQuestions(e.node)
 		return true
 	}
 	s.wake(leaving.First(wakeBurst))
@@ -245,7 +246,7 @@ func (s *Shelf) turnAway(e envelope) bool {
 
 // admitForSeat takes a message of a group whose copy may be a seat, and wakes that if it is to act on the message.
 // It reports whether anything is left to do. rest is what follows the envelope.
-func (ss *Shelves) admitForSeat(e envelope, rest wire.Reader) bool {
+func (ss *Shelves) admitForSeat(e envelope, rest wire.Reader, msg []byte) bool {
 	s, i := ss.Seat(e.group)
 	switch {
 	case e.kind == kindRemoved:
@@ -256,6 +257,9 @@ func (ss *Shelves) admitForSeat(e envelope, rest wire.Reader) bool {
 	case s.turnAway(e), e.kind == kindNotice, e.kind == kindRaft && e.term <= s.SeatTerm(i) && isAcknowledgement(rest):
 		return false // Those two were on their way when the copy boarded, or tell it nothing that a later message would not.
 	case (e.term <= s.SeatTerm(i) || e.kind == kindRaft && isPreVote(rest)) && s.putsOff(e):
+		if e.kind == kindQuestion {
+			s.holdQuestion(i, e.node, msg)
+		}
 		return false
 	}
 	s.WakeSeat(i)

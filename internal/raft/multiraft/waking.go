@@ -78,6 +78,7 @@ func (s *Shelf) wake(seats seat.Set) {
 			c.changed()
 		}
 	}
+	s.releaseQuestions(seats)
 	s.closeIfEmpty()
 }
 

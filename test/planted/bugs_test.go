@@ -16,7 +16,7 @@ var bugs = []bug{
 	{
 		name: "a node follows a placement group whose members it does not know",
 		file: "internal/control/feed/groups.go",
-		old:  "g == nil || g.members.Checksum() != change.Checksum",
+		old:  "g == nil || g.members.Checksum() != checksum",
 		new:  "g == nil",
 		caughtBy: []catcher{
 			{"internal/control/feed", "TestNoPlacementIsDerivedForAQueueThatMayHaveLeftItsGroup", `was never committed`},

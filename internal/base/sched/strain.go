@@ -10,11 +10,13 @@ const (
 	addedLagMax = 100 * time.Millisecond
 	// A loop that usually lags by crowdedLag is short of CPU before any move has started.
 	crowdedLag = addedLagMax / 10
-	// The lag is sampled every samplePeriod, and averaged over about lagMemory. It is told every tellPeriod while there are moves.
+	// The lag is sampled every samplePeriod, and averaged over about lagMemory.
 	samplePeriod = 50 * time.Millisecond
 	lagMemory    = 250 * time.Millisecond
-	tellPeriod   = 2 * samplePeriod
-	// strainMemory is for how long a move, too much lag, or word of that lag counts.
+	// Each word changes the windows. That shows in the lag after holdMin, or after holdLags times the lag, so the next waits as long.
+	holdMin  = 150 * time.Millisecond
+	holdLags = 2
+	// strainMemory is for how long too much lag counts, and a node's last word.
 	strainMemory = 5 * time.Second
 )
 
@@ -28,7 +30,11 @@ type Strain struct {
 func (s Strain) headroom() Cost { return min(1-Cost(s.Lag-s.Usual)/Cost(addedLagMax), 1) }
 
 // Lags are how far a node's loop is behind, and its links in general.
-type Lags struct{ Loop, Links time.Duration }
+type Lags struct {
+	Loop, Links time.Duration
+	// IsExcused says that moves are not to wait for this node, however far that is.
+	IsExcused bool
+}
 
 // gauge measures this node's Strain.
 type gauge struct {
@@ -36,14 +42,15 @@ type gauge struct {
 	sample    func() Lags
 	tell      func(Strain)
 
-	strain            Strain
-	usual, loopUsual  usualLag
-	isRunning         bool
-	sampledAt, toldAt time.Duration
+	strain               Strain
+	usual, loopUsual     usualLag
+	isRunning, isExcused bool
+	sampledAt, toldAt    time.Duration
 	// The node takes part in moves until movesUntil, and they have added too much lag until overUntil.
 	movesUntil, overUntil time.Duration
-	// isStrained says that the last Strain which the windows had was not zero, and hasTold the same of the other nodes.
-	isStrained, hasTold bool
+	// last is the Strain that this node's own window last had. hasTold says that the other nodes' was not zero.
+	last    Strain
+	hasTold bool
 }
 
 // usualLag is the median of the mean lags of the last rest periods without moves.
@@ -69,67 +76,92 @@ func (s *Scheduler) WatchLag(sample func() Lags, tell func(Strain)) {
 
 // NoteMove says that this node takes part in a move just now, whoever leads it.
 func (s *Scheduler) NoteMove() {
-	s.gauge.movesUntil = s.loop.Now() + strainMemory
+	s.gauge.movesUntil = s.loop.Now() + 2*s.gauge.strain.flightTime()
 	s.gauge.run()
 }
 
 func (g *gauge) now() time.Duration { return g.scheduler.loop.Now() }
 
 // isOver reports whether moves have added too much.
-func (g *gauge) isOver() bool { return g.now() < g.movesUntil && g.strain.headroom() <= 0 }
+func (g *gauge) isOver() bool {
+	return g.now() < g.movesUntil && !g.isExcused && g.strain.headroom() <= 0
+}
 
 func (g *gauge) wasOver() bool { return g.now() < g.overUntil }
 
 // learn ends a rest period.
 func (g *gauge) learn() {
+	if !g.isRunning && g.sample != nil {
+		g.measure()
+	}
 	g.usual.learn(&g.strain.Usual)
 	g.loopUsual.learn(&g.strain.UsualOfLoop)
 	g.run()
 }
 
-// run has samples taken for as long as the node has clients or moves.
+// run has samples taken for as long as the node has clients or moves. An idle node takes one in each rest period.
 func (g *gauge) run() {
-	if !g.isRunning && g.sample != nil && (g.now() < g.movesUntil || g.scheduler.isServing() || g.isStrained) {
+	if !g.isRunning && g.sample != nil && (g.now() < g.movesUntil || g.scheduler.isServing() || g.last != Strain{}) {
 		g.isRunning = true
 		g.scheduler.loop.Within(samplePeriod, g.review)
 	}
 }
 
-func (g *gauge) review() {
+func (g *gauge) measure() {
 	now, lags := g.now(), g.sample()
-	lag, hasMoves := max(lags.Loop, lags.Links), now < g.movesUntil
-	weight := min((now-g.sampledAt).Seconds()/lagMemory.Seconds(), 0.5)
-	g.strain.Lag, g.sampledAt = g.strain.Lag+time.Duration(weight*float64(lag-g.strain.Lag)), now
-	if !hasMoves {
+	lag, weight := max(lags.Loop, lags.Links), min((now-g.sampledAt).Seconds()/lagMemory.Seconds(), 0.5)
+	g.strain.Lag += time.Duration(weight * float64(lag-g.strain.Lag))
+	g.sampledAt, g.isExcused = now, lags.IsExcused
+	if now >= g.movesUntil {
 		g.usual.add(lag)
 		g.loopUsual.add(lags.Loop)
 	}
 	if g.isOver() {
 		g.overUntil = now + strainMemory
 	}
-	hasLittle := g.strain.UsualOfLoop >= crowdedLag || g.strain.headroom() <= 0
-	isStrained, period := g.wasOver() || hasLittle && (hasMoves || g.scheduler.isServing()), restPeriod
-	if hasMoves {
-		period = tellPeriod
-	}
-	if isStrained != g.isStrained || isStrained && now-g.toldAt >= period-samplePeriod/2 {
-		g.isStrained, g.toldAt = isStrained, now
+}
+
+func (g *gauge) review() {
+	g.measure()
+	if next := g.current(); g.isDue(next) {
+		g.last, g.toldAt = next, g.now()
 		g.announce()
 	}
 	g.isRunning = false
 	g.run()
 }
 
+// current is zero if the node has enough to spare.
+func (g *gauge) current() Strain {
+	hasLittle := g.strain.UsualOfLoop >= crowdedLag || g.strain.headroom() <= 0
+	isInUse := g.now() < g.movesUntil || g.scheduler.isServing()
+	if g.isExcused || !g.wasOver() && !(hasLittle && isInUse) {
+		return Strain{}
+	}
+	return g.strain
+}
+
+// isDue reports whether it is time for the next word.
+func (g *gauge) isDue(next Strain) bool {
+	waited := g.now() - g.toldAt + samplePeriod/2
+	switch {
+	case next == Strain{} || g.last == Strain{}:
+		return next != g.last
+	case next.headroom() <= 0 && g.last.headroom() > 0:
+		return true
+	case g.now() < g.movesUntil:
+		return waited >= min(max(holdMin, holdLags*g.last.Lag), strainMemory/2)
+	}
+	return waited >= restPeriod
+}
+
 // announce holds back the moves of others only for the sake of clients.
 func (g *gauge) announce() {
-	var own, told Strain
-	if g.isStrained {
-		own = g.strain
-	}
+	var told Strain
 	if g.scheduler.isServing() {
-		told = own
+		told = g.last
 	}
-	g.scheduler.HearStrain(Self, own)
+	g.scheduler.HearStrain(Self, g.last)
 	if told != (Strain{}) || g.hasTold {
 		g.hasTold = told != Strain{}
 		g.tell(told)

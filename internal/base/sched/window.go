@@ -15,9 +15,6 @@ import (
 const Self ident.Node = 0
 
 const (
-	// A change of a window shows in the lag after holdMin, or after holdLags times that lag.
-	holdMin  = 150 * time.Millisecond
-	holdLags = 2
 	// A move counts as in flight for flightMin after each step, or for flightLags times the lag. After that it waits for something other than the load.
 	flightMin  = 500 * time.Millisecond
 	flightLags = 8
@@ -38,12 +35,14 @@ type window struct {
 	node   ident.Node
 	strain Strain
 	limit  Cost
-	// Since the last change a move has or has not been held back. That change was or was not a cut, and will show by holdUntil.
-	wasFull, wasCut    bool
-	heardAt, holdUntil time.Duration
+	// wasFull says that a move has been held back since heardAt.
+	wasFull bool
+	heardAt time.Duration
 	// lagsUntil is strainMemory after the last cut.
 	lagsUntil time.Duration
 }
+
+func (s Strain) flightTime() time.Duration { return max(flightMin, flightLags*s.Lag) }
 
 // firstLimit is the smaller, the shorter a node is of CPU. Each move then takes that much more of its time.
 func (s Strain) firstLimit() Cost {
@@ -52,10 +51,7 @@ func (s Strain) firstLimit() Cost {
 
 // review takes a node's latest word.
 func (w *window) review(now time.Duration, inFlight Cost) {
-	headroom := w.strain.headroom()
-	switch {
-	case now < w.holdUntil && (headroom > 0 || w.wasCut):
-		return
+	switch headroom := w.strain.headroom(); {
 	case headroom <= 0:
 		w.limit, w.lagsUntil = max(min(w.limit, inFlight)/max(1-headroom, 2), windowMin), now+strainMemory
 	case w.wasFull:
@@ -63,14 +59,14 @@ func (w *window) review(now time.Duration, inFlight Cost) {
 	case inFlight == 0 && w.strain.UsualOfLoop >= crowdedLag:
 		w.limit = min(w.limit, w.strain.firstLimit()) // What it bore the last time says little of the next.
 	}
-	w.wasFull, w.wasCut, w.holdUntil = false, headroom <= 0, now+max(holdMin, holdLags*w.strain.Lag)
+	w.wasFull = false
 }
 
 func (w *window) inFlight(s *Scheduler) Cost {
 	if s.mover == nil {
 		return 0
 	}
-	return s.mover.InFlight(w.node, s.loop.Now()-max(flightMin, flightLags*w.strain.Lag))
+	return s.mover.InFlight(w.node, s.loop.Now()-w.strain.flightTime())
 }
 
 // HearStrain takes what a node has told of itself.

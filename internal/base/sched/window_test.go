@@ -37,7 +37,7 @@ func TestSlowConfirmsDoNotRaiseTheLeastRate(t *testing.T) {
 		t.Errorf("with quick confirms the terms are %+v, and with distant copies %+v", a, b)
 	}
 	slow.moves[0].n.WatchLag(func() Lags { return Lags{Loop: 2 * addedLagMax} }, func(Strain) {})
-	slow.moves[0].n.NoteMove()
+	loop.Every(slow.NewLoop(), wave, slow.moves[0].n.NoteMove)
 	if slow.RunFor(5 * time.Second); slow.moves[0].flow.terms().start != a.start {
 		t.Errorf("a node that lags starts at %v", slow.moves[0].flow.terms().start)
 	}
@@ -106,7 +106,7 @@ func (p *pair) after(d time.Duration) int {
 }
 
 func TestTheWindowFollowsTheLagThatMovesAdd(t *testing.T) {
-	for _, usual := range []Lags{{}, {Links: 80 * time.Millisecond}, {Loop: 60 * time.Millisecond}, {time.Second, time.Second}} {
+	for _, usual := range []Lags{{}, {Links: 80 * time.Millisecond}, {Loop: 60 * time.Millisecond}, {Loop: time.Second, Links: time.Second}} {
 		p := newPair(usual)
 		if moves := p.after(30 * time.Second); moves < 200 {
 			t.Fatalf("%v: with the usual lag %d moves are in flight", usual, moves)
@@ -132,11 +132,11 @@ func TestLagClosesTheWindowWithinTwoSeconds(t *testing.T) {
 }
 
 func TestOnlyANodeThatIsShortOfCPUBeginsWithAWindow(t *testing.T) {
-	far := newPair(Lags{time.Millisecond, 80 * time.Millisecond})
+	far := newPair(Lags{Loop: time.Millisecond, Links: 80 * time.Millisecond})
 	if moves := far.fill(); moves < 200 || far.after(time.Second) < 200 || far.told > 0 {
 		t.Errorf("beside slow links %d moves start at once, and the node has told its strain %d times", moves, far.told)
 	}
-	starved := newPair(Lags{25 * time.Millisecond, 80 * time.Millisecond})
+	starved := newPair(Lags{Loop: 25 * time.Millisecond, Links: 80 * time.Millisecond})
 	for range 2 {
 		if first, later := starved.fill(), starved.after(1200*time.Millisecond); first != 8 || later < 200 {
 			t.Errorf("beside a starved node %d moves start at once, and %d once those have done no harm", first, later)
@@ -151,5 +151,22 @@ func TestTheWindowOfASilentNodeOpens(t *testing.T) {
 	p.follower.WatchLag(func() Lags { return p.lags }, func(Strain) {})
 	if before, later := p.fill(), p.after(strainMemory+2*restPeriod); before != 2 || later < 200 {
 		t.Errorf("%d moves start while it speaks, and %d afterwards", before, later)
+	}
+}
+
+func TestTheUsualLagIsLearntBetweenSingleMovesAndWhileExcused(t *testing.T) {
+	for _, isExcused := range []bool{false, true} {
+		p := newPair(Lags{})
+		p.lags = Lags{Links: 3 * addedLagMax / 2, IsExcused: isExcused}
+		for range 4 {
+			p.follower.NoteMove()
+			p.RunFor(4 * time.Second)
+		}
+		if isExcused && p.told > 0 {
+			t.Errorf("an excused node has told its strain %d times", p.told)
+		}
+		if p.lags.IsExcused = false; p.after(3*time.Second) < 200 {
+			t.Errorf("excused: %t. %d moves are in flight", isExcused, p.fill())
+		}
 	}
 }

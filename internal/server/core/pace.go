@@ -27,10 +27,8 @@ func (c *Core) clientDelays() sched.Delays {
 
 // lags are the signal that moves share with the door. A node that is handing over all that it leads must not wait for its own lag, which that will end.
 func (c *Core) lags() sched.Lags {
-	if self := c.Mesh.Self(); c.Mesh.Resting(self) || c.Mesh.Sick(self) {
-		return sched.Lags{}
-	}
-	return sched.Lags{Loop: c.loop.Lag(), Links: c.Mesh.Lag()}
+	self := c.Mesh.Self()
+	return sched.Lags{Loop: c.loop.Lag(), Links: c.Mesh.Lag(), IsExcused: c.Mesh.Resting(self) || c.Mesh.Sick(self)}
 }
 
 // checkStrain runs every tidyPeriod.

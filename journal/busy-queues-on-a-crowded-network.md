@@ -30,6 +30,7 @@ One queue got 18,000 messages a second for 25 s, from a node without a copy. The
 | 31 ms, and a packet in 1,000 lost | 201, 203 | 176, 193 | 2,097, 2,523 | 228, 688 |
 
 So links now use CUBIC there, as they do on most Linux systems anyway. The price is on a lossy network: with 5 packets in 1,000 lost, a bare stream of 20 MB/s had a p99 of 1,344 ms with CUBIC, and 150 with BBR.
+Beside one node of ten that lost 20% of its packets, at 31 ms, the p99 of all confirms was 2.0 s, against 0.4 (one run each, of 32 s). So this is worth keeping only if it helps at full size, which has yet to be seen.
 I first took BBR for the whole cause, since it fell behind in most of the first runs. But with the door held open it confirmed the whole rate.
 
 **The door did the rest.** A load that begins at once finds the door without a baseline. It narrows to a quarter of the rate for about 1.5 s, guesses the baseline, and widens. It must then keep up for a second to open.
@@ -52,3 +53,8 @@ The [last three](busy-queues-on-a-crowded-network-guesses.patch) weaken the prot
 - The door cannot tell a crowded network from its neighbours' overload. With passes of over 100 ms and room for only 1.3 times the demand, a door that has narrowed stays so, and the busiest publisher falls behind without a bound.
 - In the same model eight nodes on a full cluster outbid each other with either rule, to about 3 s after a minute. Two and four do not. That was not tried on real nodes.
 - A prefetch of 4,096 allows about 18,000 deliveries a second when an ack takes 170 ms to make room. That is the likeliest bound of the deliveries above.
+
+## Fewer writes
+
+Those machines run out of packets, and each wrote to its peers 5,500 times a second. That is 47 [trunks](trunks.md), each about every 8.5 ms. The whole gap in place of half might save up to half of them, and adds nothing on a quick network.
+But on a crowded one it adds about 6 ms to each of a confirm's four hops, and a machine's clients send and get about 40,000 packets a second. When trunks halved the writes, the round trip hardly fell. It was not tried.

@@ -19,7 +19,7 @@ The nodes did not log their counts, so the causes were found by reading, and con
 
 ## Fix
 
-A link in a crowd counts while it carries messages. Slow round trips must recur on half as many links as have a peer that lags by over 6 ms, and on two at least. So nothing changes for five nodes of one cell, or on a quiet network without crowds.
+A link in a crowd counts while it carries messages. Slow round trips must recur on a share of the links that grows with the peers' lag, to a half at 25 ms, and on two at least. So nothing changes for five nodes of one cell, or on a quiet network without crowds.
 The line that a suspect node logs now has its counts.
 
 Two minutes of the bare program's round trips, by node and second, were replayed on 48 simulated nodes of one cell. A verdict is *false* if under 15% of that machine's CPU was withheld; the others had 35 to 65%.
@@ -31,7 +31,9 @@ The last three columns are the median seconds, over five seeds, until a node tha
 | only the crowd counts | 1; 3 | 0.9 | 0.9 | 1.2 |
 | only: it recurs on half of all links | 0; 3 | 1.4 | 1.5 | 2.3 |
 | only: a wait must be 24 times the peer's lag, and not 8 | 0; 1 | 0.9 | 0.6 | 9.5 |
-| **the crowd counts, and it recurs on half of those that lag** | 0; 3 | 0.9 | 0.9 | 2.1 |
+| **the crowd counts, and the share grows with the lag** | 0; 3 | 0.9 | 0.9 | 2.1 |
+
+My first rule asked for half of the links from a lag of 6 ms on, and had the same figures. But ten real nodes of five cells lag by about that much on a shared machine, and one that lost 10% of its packets was then found after 9.6 s, in place of 2.8 (one run each).
 
 The real run had about five times as many verdicts as the replay. It had four busy cells on each machine, of which any one convicts it, and their loops add to the round trips.
 

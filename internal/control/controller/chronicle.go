@@ -179,11 +179,19 @@ func (c *chronicle) follow(d *watchedDrain, p99 float64) {
 	if last := len(d.Samples) - 1; last < 0 || d.Samples[last].Millis < 0 || age-d.Samples[last].Millis >= d.StepMillis || hasChanged {
 		d.addSample(meta.DrainSample{Millis: age, CopiesLeft: d.CopiesLeft, BytesLeft: c.tracker.bytesLeft, P99: d.worstP99})
 	}
-	isDue := d.State == meta.DrainRunning && now-d.savedAt >= max(drainSavePeriod, (now-d.began)/10)
+	isDue := d.State == meta.DrainRunning && now-d.savedAt >= max(c.savePeriod(), (now-d.began)/10)
 	if hasChanged || isDue || d.savedAt == 0 {
 		d.savedAt = now
 		c.save(d.Clone())
 	}
+}
+
+// savePeriod is short if this node is about to hand over. Its successor puts all the time since the last save down to the change of leader.
+func (c *chronicle) savePeriod() time.Duration {
+	if self := c.roster.nodes[c.mesh.Self()]; self != nil && self.Departing() {
+		return 2 * tickPeriod
+	}
+	return drainSavePeriod
 }
 
 func (d *watchedDrain) addWait(ageMillis int64) {

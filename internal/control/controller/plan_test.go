@@ -99,3 +99,35 @@ func TestAPreviewIsMadeBesideItsBarrierAndSentOnlyAfterIt(t *testing.T) {
 		}
 	}
 }
+
+func TestTheMetadataMovesToANewcomerOnlyForTheSakeOfItsRacks(t *testing.T) {
+	d := deskOfSize(t, 1, 600)
+	d.apply(meta.SetMaintenance{Selection: meta.Selection{Racks: []string{"r6"}}})
+	racks := func() (racks []string) {
+		for _, id := range d.m.state.Queues.Record(ident.MetaGroup).Desired {
+			n, _ := d.m.state.Nodes.Get(id)
+			racks = append(racks, n.Rack)
+		}
+		return racks
+	}
+	choice := func(drained ...string) (newcomers int) {
+		input := d.m.leader.tracker.survey()
+		for i, n := range input.nodes {
+			input.nodes[i].Departing = slices.Contains(drained, n.Rack)
+		}
+		for _, id := range input.metaVoters() {
+			if n, _ := d.m.state.Nodes.Get(id); n.Rack == "r6" {
+				newcomers++
+			}
+		}
+		return newcomers
+	}
+	for _, rack := range racks() {
+		if choice(rack) > 0 {
+			t.Errorf("a newcomer takes the place of the voter in %s", rack)
+		}
+	}
+	if got := choice(racks()[:2]...); got != 1 {
+		t.Errorf("with five racks left, %d newcomers vote", got)
+	}
+}

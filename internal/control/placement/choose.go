@@ -170,6 +170,9 @@ func (ch *choice) price(i index) float64 {
 	if n.Spared && q.bulky() {
 		cost += ch.unit // The metadata's leader has enough to do in a drain.
 	}
+	if n.Filling {
+		cost += ch.unit
+	}
 	if ch.hot(q) {
 		cost += ch.unit * min(n.load/ch.medianLoad, calmAt)
 	}

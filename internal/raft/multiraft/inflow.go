@@ -102,7 +102,7 @@ func (in *inflow) goesOn() bool {
 // ask asks for the parts from one on, as far as the window allows.
 func (in *inflow) ask(from uint64) {
 	h := in.transfers.host
-	in.asked = in.stored() + partsWindow
+	in.asked = in.stored() + windowOf(in.to.group)
 	h.send(in.to, wire.Uint(wire.Uint(wire.Uint(wire.Uint(h.begin(in.to), in.id), in.stored()), from), in.asked))
 }
 
@@ -139,7 +139,7 @@ func (in *inflow) advance() {
 		return
 	}
 	var parts [][]byte
-	for part, hasArrived := in.arrived[in.taken]; hasArrived && len(parts) < partsAtOnce; part, hasArrived = in.arrived[in.taken] {
+	for part, hasArrived := in.arrived[in.taken]; hasArrived && len(parts) < partsAtOnce(in.to.group, in.decoded); part, hasArrived = in.arrived[in.taken] {
 		if !h.affordsPart(in.to.group, len(part)) {
 			in.close()
 			return

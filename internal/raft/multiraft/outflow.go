@@ -141,7 +141,7 @@ func (t *transfers) open(out *outflow) {
 // serve takes a message of kindPartRequest.
 func (t *transfers) serve(e envelope, in *wire.Reader) {
 	q := partRequest{in.Uint(), in.Uint(), in.Uint(), in.Uint()}
-	if in.Err() != nil || q.stored > q.from || q.from > q.to || q.to-q.stored > partsWindow {
+	if in.Err() != nil || q.stored > q.from || q.from > q.to || q.to-q.stored > windowOf(e.group) {
 		return
 	}
 	out := t.out[e.group][e.node]
@@ -195,7 +195,7 @@ func (out *outflow) noteProgress() {
 	out.expiry.Stop()
 	out.expiry = h.loop.After(transferPatience, out.close)
 	if o := out.offer; o != nil && o.follower.offer != nil && o.follower.offer.index == o.snapshot.Index {
-		o.follower.offer.sentAt = h.loop.Now() + travelOf(min(int(o.snapshot.Rest.Bytes), partsWindow*h.opts.PartBytes))
+		o.follower.offer.sentAt = h.loop.Now() + travelOf(min(int(o.snapshot.Rest.Bytes), int(windowOf(out.to.group))*h.opts.PartBytes))
 	}
 }
 
@@ -208,7 +208,7 @@ func (out *outflow) advance() {
 		return
 	}
 	out.isMaking = true
-	out.produce(min(int(out.wanted-out.made()), partsAtOnce), func(parts [][]byte, status partStatus) {
+	out.produce(min(int(out.wanted-out.made()), partsAtOnce(out.to.group, out.made())), func(parts [][]byte, status partStatus) {
 		switch out.isMaking = false; {
 		case !out.isOpen():
 		case status == partGone:

@@ -18,8 +18,19 @@ import (
 // partsWindow is how many parts the first stage may be ahead of the last.
 const partsWindow = 16
 
-// partsAtOnce are encoded or decoded before that work returns to the loop. A busy one takes longer to hand a part on than it takes to code it.
-const partsAtOnce = partsWindow / 4
+// windowOf is partsWindow for a transfer. A node has one copy of the metadata at most, and its leader's loop is at its busiest when that moves.
+func windowOf(id ident.Group) uint64 {
+	if id == ident.MetaGroup {
+		return 4 * partsWindow
+	}
+	return partsWindow
+}
+
+// partsAtOnce returns how many are encoded or decoded before that work returns to the loop, once so many have been. A busy loop takes
+// longer to hand a part on than it takes to code it. The first few go alone, so that the next stage need not wait to begin.
+func partsAtOnce(id ident.Group, done uint64) int {
+	return int(min(windowOf(id)/4, max(done, partsWindow/4)))
+}
 
 const defaultPartBytes = 256 << 10
 

@@ -20,7 +20,8 @@ const riskLast = "--allow-last-attempts"
 const toSpent = `"dead-letter-exchange": "", "dead-letter-routing-key": "spent"`
 
 // catchLastAttempts gives every queue without another policy the route that riskLast needs.
-func (s side) catchLastAttempts(t *testing.T) {
+func (s *side) catchLastAttempts(t *testing.T) {
+	s.hidesConversion = true
 	dial(t, s.urls[0]).queue("spent", table{"x-queue-type": "classic"})
 	s.api.do(t, "PUT /api/policies/%2F/spent", `{"pattern": "^(?!spent$)", "apply-to": "queues", "priority": -1, "definition": {`+toSpent+`}}`, nil)
 }

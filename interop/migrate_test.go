@@ -40,6 +40,8 @@ type side struct {
 	// saveQueues, if set, returns once the queues that have been declared would outlive killNode.
 	saveQueues func(t *testing.T)
 	drover     bool
+	// hidesConversion says that no move from it can see which messages are of AMQP 1.0, and that it has none.
+	hidesConversion bool
 }
 
 func (s side) awaitSaved(t *testing.T) {
@@ -70,6 +72,7 @@ type queueAccount struct {
 	Found, Moved, Left, Gone, Consumers int
 	Held                                int
 	AtTarget                            int `json:"at_target"`
+	Repeats                             int `json:"possible_repeats"`
 	Skipped, Error                      string
 }
 
@@ -111,6 +114,9 @@ func startMover(t *testing.T, from, to side, args ...string) *mover {
 	m := &mover{exited: make(chan struct{})}
 	m.Cmd = exec.CommandContext(t.Context(), binary, append([]string{"migrate", "--json", "--url", string(to.api),
 		"--from", strings.Join(from.urls, ","), "--from-http", string(from.api)}, args...)...)
+	if from.hidesConversion {
+		m.Args = append(m.Args, "--allow-conversion")
+	}
 	if len(targets) > 1 { // A single address is the one that the mover finds by itself.
 		m.Args = append(m.Args, "--to", strings.Join(targets, ","))
 	}

@@ -115,7 +115,7 @@ func (w *worker) settleProbed(ctx context.Context, q *queue, in *receiver, batch
 			break
 		}
 	}
-	if isFirst := alone && batch[0].mayRepeat; !isFirst && !batch[0].isLast {
+	if isFirst := alone && batch[0].mayRepeat; !isFirst && !batch[0].isLast || w.job.previews(q) {
 		return nil
 	}
 	if err := in.cancel(); err != nil {
@@ -140,7 +140,7 @@ func (w *worker) moveProbed(ctx context.Context, q *queue, in *receiver, batch [
 // awaitRelease waits until the source no longer counts the worker's consumer, and returns its last answer. A quorum queue
 // counts it until it has applied the last acknowledgement, and the next count would take it for an application's.
 func (w *worker) awaitRelease(ctx context.Context, q *queue) (amqp091.Queue, error) {
-	for began := time.Now(); ; time.Sleep(retryEvery / 10) {
+	for began := time.Now(); ; time.Sleep(min(time.Since(began), retryEvery/10)) {
 		if state, err := w.inspect(ctx, q); err != nil || state.Consumers == 0 || time.Since(began) > releasePatience {
 			return state, err
 		}

@@ -21,6 +21,9 @@ import (
 // sessionsAtOnce is half of the sessions that RabbitMQ allows a connection by default.
 const sessionsAtOnce = 32
 
+// noCredit has the library leave a link's credit to its caller.
+const noCredit = -1
+
 // canConsumeNothing does not trust x-credit where a single delivery would drop a message.
 func (j *Job) canConsumeNothing(q *queue) bool {
 	return j.fromProduct.atLeast(4, 0) || j.fromProduct.atLeast(3, 10) && !q.dropsReturns
@@ -80,7 +83,6 @@ func (a *attacher) attach(ctx context.Context, q *queue) error {
 		return err
 	}
 	defer session.Close(ctx)
-	const noCredit = -1
 	receiver, err := session.NewReceiver(ctx, "/queues/"+url.PathEscape(q.Name), &amqp10.ReceiverOptions{Credit: noCredit})
 	if err != nil {
 		return err

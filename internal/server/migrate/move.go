@@ -37,6 +37,8 @@ type worker struct {
 	from, to link
 	// out is the sender of the move that is under way, if one is.
 	out *sender
+	// previewer is nil until the first preview.
+	previewer *attacher
 }
 
 // move moves as many messages as the queue has now.
@@ -82,9 +84,13 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 		if fruitless++; q.Moved > before {
 			fruitless = 0
 		}
-		isCutShort := q.singles > 0 || q.isKeyed && in.confirmed < in.quota
+		if errors.Is(err, errUnseen) && q.Moved > before {
+			err = nil
+		}
+		isCutShort := q.singles > 0 || in.preview != nil || q.isKeyed && in.confirmed < in.quota
 		q.singles = max(q.singles-(q.Moved-before), 0)
 		if isCutShort && !q.Withheld && err == nil && ctx.Err() == nil && before < q.Moved && q.Moved < goal {
+			_, _ = w.awaitRelease(ctx, q) // The next consumer meets the same error.
 			continue
 		}
 		if q.lostSource = errors.Is(err, errSourceLost); !q.lostSource {

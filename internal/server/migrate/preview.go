@@ -1,0 +1,174 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"net/url"
+	"strings"
+
+	amqp10 "github.com/Azure/go-amqp"
+)
+
+// Only a reader of AMQP 1.0 sees whether RabbitMQ 4 would strip a message, and only one of AMQP 0-9-1 gets any other message whole.
+// So the mover reads each window twice. A preview over AMQP 1.0 settles nothing, and the end of its link puts the window back in order.
+// The consumer then takes as many as lose nothing. See journal/bugs/migrate-from-rabbitmq-strips-amqp-1-0.md.
+
+// errUnseen ends a consumer at a message that has come forward since its preview, as by its priority.
+var errUnseen = errors.New("the source delivers other messages over AMQP 0-9-1 than it has shown over AMQP 1.0. Run this again, or give --allow-conversion")
+
+var errNoPreview = errors.New("RabbitMQ cannot show one of its next messages over AMQP 1.0, since some property is not UTF-8, so the mover cannot tell which came that way. Those " + conversionAdvice)
+
+// A preview has the messages at the head of a queue that lose nothing, by their bodies.
+type preview struct {
+	count  int
+	bodies map[uint64]previewed
+	// shown also counts the messages from the first that would. endsWithRepeat says that the last had been delivered before.
+	shown          int
+	endsWithRepeat bool
+}
+
+// previewed counts the messages with one body. mayRepeat says that one of them had been delivered before.
+type previewed struct {
+	count     int
+	mayRepeat bool
+}
+
+var bodySeed = maphash.MakeSeed()
+
+// digestOf is zero for an empty body.
+func digestOf(parts ...[]byte) uint64 {
+	var h maphash.Hash
+	h.SetSeed(bodySeed)
+	size := 0
+	for _, part := range parts {
+		n, _ := h.Write(part) // It never fails.
+		size += n
+	}
+	if size == 0 {
+		return 0
+	}
+	return h.Sum64()
+}
+
+// judge takes away the flag that the preview has caused. It may be called on nil.
+func (p *preview) judge(m *message) {
+	if p == nil {
+		return
+	}
+	digest := digestOf(m.Body)
+	if isEncoded := string(m.Header.Raw().Type) == "amqp-1.0"; isEncoded && p.bodies[digest].count == 0 { // The preview saw no data.
+		digest = 0
+	}
+	seen := p.bodies[digest]
+	if m.isUnseen = seen.count == 0; !m.isUnseen {
+		m.mayRepeat, p.bodies[digest] = m.mayRepeat && seen.mayRepeat, previewed{seen.count - 1, seen.mayRepeat}
+	}
+}
+
+// losesFields reports whether a message has what its form in AMQP 0-9-1 lacks. None that came over that protocol has.
+func losesFields(m *amqp10.Message) bool {
+	p := m.Properties
+	if p == nil {
+		return len(m.Footer) > 0
+	}
+	return len(m.Footer) > 0 || p.Subject != nil || p.To != nil || p.GroupSequence != nil || p.ReplyToGroupID != nil || p.AbsoluteExpiryTime != nil
+}
+
+// add takes the next message that the source has shown.
+func (p *preview) add(m *amqp10.Message) {
+	p.shown, p.endsWithRepeat = p.shown+1, m.Header == nil || !m.Header.FirstAcquirer
+	if p.count+1 == p.shown && !losesFields(m) {
+		digest := digestOf(m.Data...)
+		seen := p.bodies[digest]
+		p.count, p.bodies[digest] = p.count+1, previewed{seen.count + 1, seen.mayRepeat || p.endsWithRepeat}
+	}
+}
+
+// preview reads a window of a queue that has so many messages, and returns once the source has it back. It gives errConverts if the first would lose fields.
+//
+// A quorum queue puts what comes back behind whatever had come back before. So there it reads on to the end of those.
+func (w *worker) preview(ctx context.Context, q *queue, window, messages int) (*preview, error) {
+	if w.previewer == nil || w.previewer.vhost != q.VHost {
+		w.closePreviewer()
+		w.previewer = newAttacher(w.from.broker, q.VHost)
+	}
+	p := &preview{bodies: map[uint64]previewed{}}
+	err := w.previewer.read(ctx, q, p.add, func() int {
+		if p.shown == 0 || p.endsWithRepeat && q.countsDeliveries {
+			return min(window, messages-p.shown)
+		}
+		return 0
+	})
+	if err != nil && strings.Contains(err.Error(), "invalid_input") {
+		return nil, errNoPreview
+	} else if err != nil {
+		return nil, fmt.Errorf("it cannot be read over AMQP 1.0, which only --allow-conversion does without: %w", err)
+	}
+	if state, err := w.awaitRelease(ctx, q); err != nil || state.Consumers > 0 {
+		return nil, errors.Join(errOtherConsumer, err)
+	}
+	if p.count == 0 && p.shown > 0 {
+		return nil, errConverts
+	}
+	return p, nil
+}
+
+func (w *worker) closePreviewer() {
+	if w.previewer != nil {
+		w.previewer.close()
+	}
+}
+
+// read shows the first messages of a queue, for as long as more are wanted, and then gives them back. A release would put them at the back of a quorum queue.
+func (a *attacher) read(ctx context.Context, q *queue, show func(*amqp10.Message), wanted func() int) (err error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patienceIn(beyondInterrupt(ctx)))
+	defer cancel()
+	session, err := a.newSession(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err = errors.Join(err, session.Close(ctx)); err != nil {
+			a.close()
+		}
+	}()
+	receiver, err := session.NewReceiver(ctx, "/queues/"+url.PathEscape(q.Name), &amqp10.ReceiverOptions{Credit: noCredit})
+	if err != nil {
+		return err
+	}
+	for lacking := 0; lacking == 0 && wanted() > 0; {
+		if lacking, err = receiveSome(ctx, receiver, wanted(), show); err != nil {
+			return err
+		}
+	}
+	return receiver.Close(ctx)
+}
+
+// receiveSome returns how many of those messages the queue did not have, as when they have expired. None is on its way then.
+func receiveSome(ctx context.Context, r *amqp10.Receiver, count int, show func(*amqp10.Message)) (lacking int, _ error) {
+	if err := r.IssueCredit(uint32(count)); err != nil {
+		return count, err
+	}
+	soon, stop := context.WithTimeout(ctx, idleAfter)
+	defer stop()
+	for ; count > 0; count-- {
+		m, err := r.Receive(soon, nil)
+		if err != nil && soon.Err() != nil {
+			break
+		} else if err != nil {
+			return count, err
+		}
+		show(m)
+	}
+	if count == 0 {
+		return 0, nil
+	}
+	err := r.DrainCredit(ctx, nil)
+	for m := r.Prefetched(); m != nil; m = r.Prefetched() {
+		show(m)
+		count--
+	}
+	return count, err
+}

@@ -432,7 +432,7 @@ func testCutOver(t *testing.T, from, to side) {
 	must(t, old.conn.Close())
 	eventually(t, "the consumer is gone", func() bool { state, _ := shop.inspect("busy"); return state.Messages == 2 && state.Consumers == 0 })
 	last := startMover(t, from, to).finish(t, 0)
-	wantEqual(t, "the same queue, later", last.of("busy"), queueAccount{Name: "busy", Found: 2, Moved: 2, AtTarget: 2})
+	wantEqual(t, "the same queue, later", last.of("busy"), queueAccount{Name: "busy", Found: 2, Moved: 2, AtTarget: 2, Repeats: 1})
 	wantEqual(t, "repeats", slices.Max(s.check(t, to, sent)), 0)
 	moved := dial(t, to.urls[0])
 	moved.expect("busy", "held", "waiting")

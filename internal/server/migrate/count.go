@@ -32,6 +32,22 @@ func isEmptyToItsConsumer(state amqp091.Queue) bool {
 // count returns a queue's true counts at the source, and puts them in its account.
 func (w *worker) count(ctx context.Context, q *queue) (state amqp091.Queue, err error) {
 	lostProbes := 0
+	probe := func() (empty bool, _ error) {
+		if w.job.previews(q) {
+			return w.probeWithoutCredit(ctx, q)
+		}
+		in, err := w.subscribe(q, 1)
+		if err != nil {
+			return false, err
+		}
+		if empty, err = w.probe(ctx, q, in); err == nil || isHindrance(err) {
+			return empty, err
+		}
+		if lostProbes++; q.noteLoss() || lostProbes == fruitlessMax {
+			return false, w.job.unreadable(q, in, err)
+		}
+		return false, err
+	}
 	err = retry(ctx, func() error {
 		if state, err = w.inspect(ctx, q); err != nil || state.Consumers > 0 || (state.Messages > 0 || q.countsTruly) && !q.lostSource {
 			return err
@@ -39,18 +55,8 @@ func (w *worker) count(ctx context.Context, q *queue) (state amqp091.Queue, err 
 		if w.job.hindranceOf(q) != nil { // A probe may take a message. Without one, countHeld has the last word.
 			return nil
 		}
-		in, err := w.subscribe(q, 1)
+		empty, err := probe()
 		if err != nil {
-			return err
-		}
-		empty, err := w.probe(ctx, q, in)
-		if isHindrance(err) {
-			return err
-		}
-		if err != nil {
-			if lostProbes++; q.noteLoss() || lostProbes == fruitlessMax {
-				return w.job.unreadable(q, in, err)
-			}
 			return err
 		}
 		q.lostSource = false
@@ -115,7 +121,7 @@ func (w *worker) settleProbed(ctx context.Context, q *queue, in *receiver, batch
 			break
 		}
 	}
-	if isFirst := alone && batch[0].mayRepeat; !isFirst && !batch[0].isLast || w.job.previews(q) {
+	if isFirst := alone && batch[0].mayRepeat; !isFirst && !batch[0].isLast {
 		return nil
 	}
 	if err := in.cancel(); err != nil {

@@ -21,9 +21,6 @@ import (
 // sessionsAtOnce is half of the sessions that RabbitMQ allows a connection by default.
 const sessionsAtOnce = 32
 
-// noCredit has the library leave a link's credit to its caller.
-const noCredit = -1
-
 // canConsumeNothing does not trust x-credit where a single delivery would drop a message.
 func (j *Job) canConsumeNothing(q *queue) bool {
 	return j.fromProduct.atLeast(4, 0) || j.fromProduct.atLeast(3, 10) && !q.dropsReturns
@@ -72,18 +69,25 @@ func newAttacher(b *Broker, vhost string) *attacher {
 	return &attacher{broker: b, vhost: vhost, sessions: make(chan struct{}, sessionsAtOnce)}
 }
 
-// attach makes a link to the queue, gives it no credit, and ends it. Each has its own session, which an error would end.
-func (a *attacher) attach(ctx context.Context, q *queue) error {
+// attach makes a link to the queue without credit, passes it to use unless that is nil, and ends it. Each has its own session, which an error would end.
+func (a *attacher) attach(ctx context.Context, q *queue, use func(context.Context, *amqp10.Receiver) error) error {
 	a.sessions <- struct{}{}
 	defer func() { <-a.sessions }()
-	ctx, cancel := context.WithTimeout(ctx, dialPatience)
+	opening, cancel := context.WithTimeout(ctx, dialPatience)
 	defer cancel()
-	session, err := a.newSession(ctx)
+	session, err := a.newSession(opening)
 	if err != nil {
 		return err
 	}
+	if use == nil {
+		ctx = opening
+	}
 	defer session.Close(ctx)
+	const noCredit = -1
 	receiver, err := session.NewReceiver(ctx, "/queues/"+url.PathEscape(q.Name), &amqp10.ReceiverOptions{Credit: noCredit})
+	if err == nil && use != nil {
+		err = use(ctx, receiver)
+	}
 	if err != nil {
 		return err
 	}
@@ -125,7 +129,7 @@ func (a *attacher) connect(ctx context.Context) error {
 
 func (a *attacher) close() {
 	if a.conn != nil {
-		_ = a.conn.Close() // It holds no message.
+		_ = a.conn.Close() // The broker takes back whatever it holds.
 		a.conn = nil
 	}
 }

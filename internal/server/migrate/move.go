@@ -51,7 +51,8 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 	if err := w.job.hindranceOf(q); err != nil {
 		return err
 	}
-	goal := q.Moved + state.Messages
+	// Possible repeats do not count towards the goal, since a fault can add to them.
+	first, goal := q.Moved, q.Moved-q.Repeats+state.Messages
 	if q.isFragile && q.stopsAtPriority() {
 		return errMayReorder
 	}
@@ -89,13 +90,13 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 		}
 		isCutShort := q.singles > 0 || in.preview != nil || q.isKeyed && in.confirmed < in.quota
 		q.singles = max(q.singles-(q.Moved-before), 0)
-		if isCutShort && !q.Withheld && err == nil && ctx.Err() == nil && before < q.Moved && q.Moved < goal {
+		if isCutShort && !q.Withheld && err == nil && ctx.Err() == nil && before < q.Moved && q.Moved-q.Repeats < goal {
 			_, _ = w.awaitRelease(ctx, q) // The next consumer meets the same error.
 			continue
 		}
 		if q.lostSource = errors.Is(err, errSourceLost); !q.lostSource {
 			q.losses = 0
-			return out.conclude(err, q.Moved > before)
+			return out.conclude(err, q.Moved > first)
 		}
 		if q.noteLoss() || fruitless == fruitlessMax {
 			return w.job.unreadable(q, in, err)

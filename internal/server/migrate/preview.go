@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"net/url"
 	"strings"
+	"time"
 
 	amqp10 "github.com/Azure/go-amqp"
 )
@@ -90,21 +90,17 @@ func (p *preview) add(m *amqp10.Message) {
 //
 // A quorum queue puts what comes back behind whatever had come back before. So there it reads on to the end of those.
 func (w *worker) preview(ctx context.Context, q *queue, window, messages int) (*preview, error) {
-	if w.previewer == nil || w.previewer.vhost != q.VHost {
-		w.closePreviewer()
-		w.previewer = newAttacher(w.from.broker, q.VHost)
-	}
 	p := &preview{bodies: map[uint64]previewed{}}
-	err := w.previewer.read(ctx, q, p.add, func() int {
-		if p.shown == 0 || p.endsWithRepeat && q.countsDeliveries {
-			return min(window, messages-p.shown)
+	err := w.whileAttached(ctx, q, func(ctx context.Context, r *amqp10.Receiver) error {
+		for {
+			lacking, err := receiveSome(ctx, r, min(window, messages-p.shown), p.add)
+			if err != nil || lacking > 0 || p.shown == messages || !p.endsWithRepeat || !q.countsDeliveries {
+				return err
+			}
 		}
-		return 0
 	})
-	if err != nil && strings.Contains(err.Error(), "invalid_input") {
-		return nil, errNoPreview
-	} else if err != nil {
-		return nil, fmt.Errorf("it cannot be read over AMQP 1.0, which only --allow-conversion does without: %w", err)
+	if err != nil {
+		return nil, err
 	}
 	if state, err := w.awaitRelease(ctx, q); err != nil || state.Consumers > 0 {
 		return nil, errors.Join(errOtherConsumer, err)
@@ -115,35 +111,43 @@ func (w *worker) preview(ctx context.Context, q *queue, window, messages int) (*
 	return p, nil
 }
 
+// probeWithoutCredit is probe where a message that it took could neither move nor go back to its place.
+func (w *worker) probeWithoutCredit(ctx context.Context, q *queue) (empty bool, _ error) {
+	err := w.whileAttached(ctx, q, func(context.Context, *amqp10.Receiver) error {
+		state, err := w.inspect(ctx, q)
+		if empty = isEmptyToItsConsumer(state); err == nil && state.Consumers == 0 {
+			return errUncounted
+		}
+		return err
+	})
+	return empty, err
+}
+
+// whileAttached gives back whatever use has received. A release would put that at the back of a quorum queue.
+func (w *worker) whileAttached(ctx context.Context, q *queue, use func(context.Context, *amqp10.Receiver) error) error {
+	if w.previewer == nil || w.previewer.vhost != q.VHost {
+		w.closePreviewer()
+		w.previewer = newAttacher(w.from.broker, q.VHost)
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patienceIn(beyondInterrupt(ctx)))
+	defer cancel()
+	err := w.previewer.attach(ctx, q, use)
+	switch {
+	case err == nil, errors.Is(err, errUncounted):
+		return err
+	case strings.Contains(err.Error(), "invalid_input"):
+		return errNoPreview
+	}
+	w.closePreviewer()
+	q.lostSource = true
+	q.consumerLostAt.Store(new(time.Now()))
+	return fmt.Errorf("it cannot be read over AMQP 1.0, which only --allow-conversion does without: %w", err)
+}
+
 func (w *worker) closePreviewer() {
 	if w.previewer != nil {
 		w.previewer.close()
 	}
-}
-
-// read shows the first messages of a queue, for as long as more are wanted, and then gives them back. A release would put them at the back of a quorum queue.
-func (a *attacher) read(ctx context.Context, q *queue, show func(*amqp10.Message), wanted func() int) (err error) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patienceIn(beyondInterrupt(ctx)))
-	defer cancel()
-	session, err := a.newSession(ctx)
-	if err != nil {
-		return err
-	}
-	defer func() {
-		if err = errors.Join(err, session.Close(ctx)); err != nil {
-			a.close()
-		}
-	}()
-	receiver, err := session.NewReceiver(ctx, "/queues/"+url.PathEscape(q.Name), &amqp10.ReceiverOptions{Credit: noCredit})
-	if err != nil {
-		return err
-	}
-	for lacking := 0; lacking == 0 && wanted() > 0; {
-		if lacking, err = receiveSome(ctx, receiver, wanted(), show); err != nil {
-			return err
-		}
-	}
-	return receiver.Close(ctx)
 }
 
 // receiveSome returns how many of those messages the queue did not have, as when they have expired. None is on its way then.

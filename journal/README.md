@@ -67,6 +67,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 |---|---|
 | [losses-verdicts](losses-verdicts.md) | what became of each loss and wrong answer of v0.5.0 |
 | [what-no-broker-can-do](what-no-broker-can-do.md) | an independent attempt to refute those that were called impossible; several were only choices |
+| [leads-that-were-no-losses](leads-that-were-no-losses.md) | a purge that passes a publish, and a device that returns through a cut-off node |
 | [serving-one-old-version](serving-one-old-version.md) | older disks open and finalize, but serve nobody first |
 | [one-loop](one-loop.md) | batching by turns, Raft without ticks, snapshots that are pulled; the last is overturned by [filling](../docs/internals/filling.md) |
 | [crowds-of-consumers](crowds-of-consumers.md) | consumers take turns in a tree, and three ways in which a turn did not end |

@@ -42,13 +42,20 @@ func (c *rabbitCluster) withoutDeliveryLimit(t *testing.T) *rabbitCluster {
 func TestRabbitMQ4AndDroverDeliverTheSameAfterAMove(t *testing.T) {
 	t.Parallel()
 	from := startRabbitMQ4(t, 3).withoutDeliveryLimit(t)
-	testSameDeliveries(t, from.side, startDrover(t), from.otherNodes().urls)
+	from.allowsConversion = true
+	testSameDeliveries(t, from.side, startDrover(t), from.otherNodes().urls, false)
+}
+
+func TestRabbitMQ4AndDroverDeliverTheSameAfterAMoveWithPreviews(t *testing.T) {
+	t.Parallel()
+	from := startRabbitMQ4(t, 3).withoutDeliveryLimit(t)
+	testSameDeliveries(t, from.side, startLoneDrover(t), from.otherNodes().urls, true)
 }
 
 func TestRabbitMQ3AndDroverDeliverTheSameAfterAMove(t *testing.T) {
 	t.Parallel()
 	from := startRabbitMQ(t)
-	testSameDeliveries(t, from, startLoneDrover(t), from.urls)
+	testSameDeliveries(t, from, startLoneDrover(t), from.urls, false)
 }
 
 // The last acknowledgement of each queue races with whatever follows it, so there are many queues.

@@ -40,8 +40,8 @@ type side struct {
 	// saveQueues, if set, returns once the queues that have been declared would outlive killNode.
 	saveQueues func(t *testing.T)
 	drover     bool
-	// hidesConversion says that no move from it can see which messages are of AMQP 1.0, and that it has none.
-	hidesConversion bool
+	// allowsConversion gives every move from it that flag.
+	allowsConversion bool
 }
 
 func (s side) awaitSaved(t *testing.T) {
@@ -114,7 +114,7 @@ func startMover(t *testing.T, from, to side, args ...string) *mover {
 	m := &mover{exited: make(chan struct{})}
 	m.Cmd = exec.CommandContext(t.Context(), binary, append([]string{"migrate", "--json", "--url", string(to.api),
 		"--from", strings.Join(from.urls, ","), "--from-http", string(from.api)}, args...)...)
-	if from.hidesConversion {
+	if from.allowsConversion {
 		m.Args = append(m.Args, "--allow-conversion")
 	}
 	if len(targets) > 1 { // A single address is the one that the mover finds by itself.

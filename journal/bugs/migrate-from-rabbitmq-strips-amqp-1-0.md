@@ -39,7 +39,7 @@ Where there can be no preview, the queue needs `--allow-conversion`: under a del
 ## Cost
 
 - A queue moves at about half the speed, and each worker has a second connection. 40,000 messages of 1 kB took 5.3 to 8.3 s, against 2.6 to 3.8 s with `--allow-conversion`. Those are two runs each of a classic and a quorum queue, on three busy cores.
-- In a quorum queue, RabbitMQ overwrites a header `x-delivery-count` that a publisher has set.
+- **A quorum queue's message without a table of headers arrives with an empty one.** RabbitMQ adds its counter to a second delivery, and neither read shows whether the table was there before. A `modified` outcome adds it too. A third read, ahead of the other two, would show it, and was not built.
 - Such a message is refused, and not carried. The types of IDs and the milliseconds of a creation time are still converted.
 - A message with such fields passes if it comes forward between the two reads, and has the body of one that was previewed.
 - Only RabbitMQ 4.2.5 was tried.

@@ -11,3 +11,4 @@
 | `interop`: `TestRabbitMQ4MessageKeepsItsSubjectInAMove`, which was expected to fail | It requires that the queue stops at that message, which keeps its subject at the source, and that the 602 before it move unflagged. | [The fix](../bugs/migrate-from-rabbitmq-strips-amqp-1-0.md) refuses the message, where the test asked for it at the target. |
 | `interop`: the tests that move from a Drover at version 3, or with `--allow-last-attempts` | The mover also gets `--allow-conversion`. | It cannot preview those, and now refuses without the flag. |
 | `interop`: `testCutOver` | It also checks the count of possible repeats. | The account has that field now. |
+| `interop`: `TestRabbitMQ4AndDroverDeliverTheSameAfterAMove` | It gives `--allow-conversion`, and is otherwise the same. A twin without the flag expects an empty table where a quorum queue's message had none. | **That twin is less strict.** It is [a cost of the preview](../bugs/migrate-from-rabbitmq-strips-amqp-1-0.md#cost). |

@@ -23,16 +23,17 @@ var errNoPreview = errors.New("RabbitMQ cannot show one of its next messages ove
 // A preview has the messages at the head of a queue that lose nothing, by their bodies.
 type preview struct {
 	count  int
-	bodies map[uint64]previewed
+	bodies map[uint64][]previewed
 	// shown also counts the messages from the first that would. endsWithRepeat says that the last had been delivered before.
 	shown          int
 	endsWithRepeat bool
 }
 
-// previewed counts the messages with one body. mayRepeat says that one of them had been delivered before.
+// previewed is what a message's second delivery no longer shows.
 type previewed struct {
-	count     int
 	mayRepeat bool
+	// ownCounters are those of the counters that its publisher has set.
+	ownCounters map[string]any
 }
 
 var bodySeed = maphash.MakeSeed()
@@ -52,19 +53,30 @@ func digestOf(parts ...[]byte) uint64 {
 	return h.Sum64()
 }
 
-// judge takes away the flag that the preview has caused. It may be called on nil.
-func (p *preview) judge(m *message) {
+// undo takes from a delivery what the preview has done to it, and reports whether that was the first. It may be called on nil.
+// A quorum queue has given it a table for its counter. That stays, since applications whose library always sends one may count on it.
+func (p *preview) undo(m *message, hasCounters bool) (wasFirst bool) {
 	if p == nil {
-		return
+		return false
 	}
 	digest := digestOf(m.Body)
-	if isEncoded := string(m.Header.Raw().Type) == "amqp-1.0"; isEncoded && p.bodies[digest].count == 0 { // The preview saw no data.
+	if isEncoded := string(m.Header.Raw().Type) == "amqp-1.0"; isEncoded && len(p.bodies[digest]) == 0 { // The preview saw no data.
 		digest = 0
 	}
-	seen := p.bodies[digest]
-	if m.isUnseen = seen.count == 0; !m.isUnseen {
-		m.mayRepeat, p.bodies[digest] = m.mayRepeat && seen.mayRepeat, previewed{seen.count - 1, seen.mayRepeat}
+	if m.isUnseen = len(p.bodies[digest]) == 0; m.isUnseen {
+		return false
 	}
+	seen := p.bodies[digest][0]
+	p.bodies[digest], m.mayRepeat = p.bodies[digest][1:], m.mayRepeat && seen.mayRepeat
+	for _, name := range counters {
+		if !hasCounters || seen.mayRepeat || !m.Header.HasField(name) {
+			continue
+		}
+		if m.Header = m.Header.WithoutField(name); seen.ownCounters[name] != nil {
+			m.Header = m.Header.WithField(name, seen.ownCounters[name])
+		}
+	}
+	return !seen.mayRepeat
 }
 
 // losesFields reports whether a message has what its form in AMQP 0-9-1 lacks. None that came over that protocol has.
@@ -79,18 +91,24 @@ func losesFields(m *amqp10.Message) bool {
 // add takes the next message that the source has shown.
 func (p *preview) add(m *amqp10.Message) {
 	p.shown, p.endsWithRepeat = p.shown+1, m.Header == nil || !m.Header.FirstAcquirer
-	if p.count+1 == p.shown && !losesFields(m) {
-		digest := digestOf(m.Data...)
-		seen := p.bodies[digest]
-		p.count, p.bodies[digest] = p.count+1, previewed{seen.count + 1, seen.mayRepeat || p.endsWithRepeat}
+	if p.count+1 < p.shown || losesFields(m) {
+		return
 	}
+	digest, seen := digestOf(m.Data...), previewed{p.endsWithRepeat, map[string]any{}}
+	for _, name := range counters {
+		switch value := m.Annotations[name]; value.(type) {
+		case int8, int16, int32, int64, string:
+			seen.ownCounters[name] = value
+		}
+	}
+	p.count, p.bodies[digest] = p.count+1, append(p.bodies[digest], seen)
 }
 
 // preview reads a window of a queue that has so many messages, and returns once the source has it back. It gives errConverts if the first would lose fields.
 //
 // A quorum queue puts what comes back behind whatever had come back before. So there it reads on to the end of those.
 func (w *worker) preview(ctx context.Context, q *queue, window, messages int) (*preview, error) {
-	p := &preview{bodies: map[uint64]previewed{}}
+	p := &preview{bodies: map[uint64][]previewed{}}
 	err := w.whileAttached(ctx, q, func(ctx context.Context, r *amqp10.Receiver) error {
 		for {
 			lacking, err := receiveSome(ctx, r, min(window, messages-p.shown), p.add)

@@ -8,11 +8,11 @@ import (
 )
 
 func TestAMessageThatAPreviewLacksIsNotMoved(t *testing.T) {
-	p := &preview{bodies: map[uint64]previewed{digestOf([]byte("fre"), []byte("sh")): {count: 1}, digestOf([]byte("worn")): {count: 1, mayRepeat: true}}}
+	p := &preview{bodies: map[uint64][]previewed{digestOf([]byte("fre"), []byte("sh")): {{}}, digestOf([]byte("worn")): {{mayRepeat: true}}}}
 	var batch []message
 	for _, body := range []string{"fresh", "worn", "fresh", "urgent"} {
 		m := message{Moved: amqp.Moved{Header: amqp.Properties{}.Encode(), Body: []byte(body)}, mayRepeat: true}
-		p.judge(&m)
+		p.undo(&m, false)
 		batch = append(batch, m)
 	}
 	if n, err := new(Job).wholeAfter(batch); n != 2 || err != nil || batch[0].mayRepeat || !batch[1].mayRepeat {

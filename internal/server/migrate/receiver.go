@@ -199,10 +199,10 @@ func (r *receiver) messageOf(d amqp091.Delivery) message {
 	} else if d.Redelivered && r.queue.countsDeliveries { // Drover's classic queues have a limit, and do not show the count.
 		returns = unlimited - 1
 	}
-	if m.isLast = returns >= r.queue.deliveryLimit; r.queue.countsDeliveries {
+	m.isLast = returns >= r.queue.deliveryLimit
+	if wasFirst := r.preview.undo(&m, r.queue.countsDeliveries); !wasFirst && r.queue.countsDeliveries {
 		m.Header = withoutCounters(m.Header, d.Redelivered)
 	}
-	r.preview.judge(&m)
 	return m
 }
 

@@ -255,10 +255,15 @@ func TestALastAttemptIsKeptUntilTheMoverMayPublishAgain(t *testing.T) {
 	wantEqual(t, "messages at the target", m.finish(t, 0).of("q").AtTarget, messages)
 }
 
-// The source drops the worn messages when the connection ends, so the mover has their only copies.
+// Drover spares the worn messages, since they are not the oldest that the mover holds.
 func TestLastAttemptsInHandAreMovedAfterTheSourceHasTakenThemBack(t *testing.T) {
 	t.Parallel()
-	from, to := startCountingDrover(t), startLoneDrover(t)
+	lastAttemptsInHandAreMoved(t, startCountingDrover(t), 220)
+}
+
+// lastAttemptsInHandAreMoved ends the mover's connection, after which the source's queue has so many of its 220 messages.
+func lastAttemptsInHandAreMoved(t *testing.T, from side, left int) {
+	to := startLoneDrover(t)
 	from.catchLastAttempts(t)
 	messages := wornBehindFresh(t, from.urls[0], 0)
 	to.api.do(t, "PUT /api/policies/%2F/small", `{"pattern": "^q$", "definition": {"max-length-bytes": 1}}`, nil)
@@ -282,8 +287,7 @@ func TestLastAttemptsInHandAreMovedAfterTheSourceHasTakenThemBack(t *testing.T) 
 	for range len(connections) {
 		(<-connections).Close()
 	}
-	const fresh = 200
-	eventually(t, "the source has taken them back", func() bool { state, _ := old.inspect("q"); return state.Messages == fresh })
+	eventually(t, "the source has taken them back", func() bool { state, _ := old.inspect("q"); return state.Messages == left })
 	to.api.do(t, "DELETE /api/policies/%2F/small", "", nil)
 	wantEqual(t, "messages at the target", m.finish(t, 1).of("q").AtTarget, messages) // Under this limit, one lost consumer fails the queue.
 }

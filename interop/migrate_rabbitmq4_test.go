@@ -370,6 +370,12 @@ func TestRabbitMQ4MoveIsNotDoneWhileAnAutoDeleteQueueHasMessages(t *testing.T) {
 	autoDeleteQueueKeepsAMoveUndone(t, startRabbitMQ4(t, 1).side)
 }
 
+// RabbitMQ dead-letters the 20 that are worn.
+func TestRabbitMQ4LastAttemptsInHandAreMovedAfterItHasTakenThemBack(t *testing.T) {
+	t.Parallel()
+	lastAttemptsInHandAreMoved(t, startRabbitMQ4(t, 1).side, 200)
+}
+
 func TestRabbitMQ4LastAckOfAFailedMoveAdmitsNoDelivery(t *testing.T) {
 	t.Parallel()
 	lastAckAdmitsNothing(t, startRabbitMQ4(t, 1).side)

@@ -12,3 +12,4 @@
 | `interop`: the tests that move from a Drover at version 3, or with `--allow-last-attempts` | The mover also gets `--allow-conversion`. | It cannot preview those, and now refuses without the flag. |
 | `interop`: `testCutOver` | It also checks the count of possible repeats. | The account has that field now. |
 | `interop`: `TestRabbitMQ4AndDroverDeliverTheSameAfterAMove` | It gives `--allow-conversion`, and is otherwise the same. A twin without the flag expects an empty table where a quorum queue's message had none. | **That twin is less strict.** It is [a cost of the preview](../bugs/migrate-from-rabbitmq-strips-amqp-1-0.md#cost). |
+| `interop`: `TestLastAttemptsInHandAreMovedAfterTheSourceHasTakenThemBack` | Drover's queue has all 220 messages back. A twin has the old scene, with 200, on RabbitMQ 4. | [A crash now wears out only the oldest message,](../bugs/good-jobs-reach-the-quarantine.md) so Drover no longer stands in for RabbitMQ there. |

@@ -3,6 +3,7 @@ package interop
 import (
 	"net/http"
 	"net/url"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -36,11 +37,20 @@ func TestADeletedAdministratorCannotProceedWithoutSilentNodes(t *testing.T) {
 		status = asAnn.try(t, "POST /v1/proceed-without", waiver, nil)
 		return status < http.StatusInternalServerError
 	})
-	if status == http.StatusOK {
+	hasLogged := func(text string) bool {
+		log, err := os.ReadFile(stale.LogPath())
+		must(t, err)
+		return strings.Contains(string(log), text)
+	}
+	must(t, other.Start())
+	eventually(t, "the waiver is dropped", func() bool { return status == http.StatusUnauthorized || hasLogged("dropped a proceed-without") })
+	if hasLogged("no longer waiting for") {
 		t.Error("the deleted administrator was let in")
 	}
+
+	other.Kill()
 	out, err := h.Command(t.Context(), nil, "proceed-without", dead.Name, "--accept-risk", "--at", stale.PeerAddress(), "--secret-file", filepath.Join(h.Dir, "secret")).CombinedOutput()
-	if err != nil || !strings.Contains(string(out), "Proceeding without "+dead.Name) {
+	if err != nil || !hasLogged("no longer waiting for") {
 		t.Errorf("with the secret: %v\n%s", err, out)
 	}
 }

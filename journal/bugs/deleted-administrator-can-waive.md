@@ -13,9 +13,11 @@ The command exists for a node that cannot reach the metadata, so it went by the 
 ## Fix
 
 The command already asks every node what it waits for. Each now adds its operators if they are of a later version, which it also keeps on disk. The waiver is refused if the latest of them lack that administrator with that password.
-It is also refused unless a majority of the metadata's voters has answered, since a minority may all have missed the deletion. No queue can go on without that majority anyway. The cluster's secret, with `--at`, needs no such check.
+If most of the metadata's voters are silent, those that answer may all have missed the deletion. Each node then keeps the waiver until a majority does answer, and drops it unless that knows the user. No queue can go on before anyway.
+The cluster's secret, with `--at`, needs no such check. `drover recover` no longer advises a waiver that cannot make a majority.
 
 To demand the secret always was the first idea. It would have changed the documented command for its usual case, a power cut beside one dead node.
+The second was to refuse at a minority. A trial showed that the status and `drover recover` then advised a command which sent the operator back to them.
 
 ## Limits
 
@@ -23,8 +25,8 @@ Such a user can still read the status at that node. If a voter dies between stor
 
 ## Tests
 
-`interop`: `TestADeletedAdministratorCannotProceedWithoutSilentNodes`. `admin`: `TestAWaiverGoesByTheLatestOperatorsThatAnyNodeKnows`. `core`: `TestASurveyBringsTheOperatorsThatItsNodeHasMissed`.
+`interop`: `TestADeletedAdministratorCannotProceedWithoutSilentNodes`. `admin`: `TestAWaiverGoesByTheLatestOperatorsThatAnyNodeKnows`. `core`: `TestASurveyBringsTheOperatorsThatItsNodeHasMissed` and `TestAWaiverAtAMinorityTakesEffectOnceTheVotersConfirmItsUser`.
 
 ## Cost
 
-A waiver at a minority of the voters needs the secret.
+A waiver that was given at a minority takes effect up to 3 s after the majority is back.

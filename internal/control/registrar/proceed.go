@@ -1,10 +1,12 @@
 package registrar
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"slices"
 
+	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -33,6 +35,13 @@ type Survey struct {
 type Operators struct {
 	Version uint64
 	Users   []meta.User
+}
+
+// Admit reports whether a user is still an administrator among them, with the same password.
+func (o *Operators) Admit(user meta.User) bool {
+	return slices.ContainsFunc(o.Users, func(u meta.User) bool {
+		return u.Name == user.Name && u.PasswordHash == user.PasswordHash && auth.RoleOf(u.Tags) == auth.Administrator
+	})
 }
 
 // HasMajorityOf reports whether most of some nodes have answered.
@@ -112,6 +121,8 @@ func (s Survey) disksCalled(name string, known []meta.Node) (disks []ident.Node)
 type request struct {
 	Waive []ident.Node
 	By    string
+	// Unconfirmed, if set, is the user who has asked for that. It waits until most of the metadata's voters still know that user.
+	Unconfirmed *meta.User `cbor:",omitempty"`
 	// OnlyDisk asks for nothing but reply.Disk.
 	OnlyDisk bool `cbor:",omitempty"`
 	// OperatorsAfter asks for reply.Operators too, if theirs is a later version.
@@ -150,6 +161,35 @@ func withRivals(rivals meta.Rivals, done func(Survey)) func(Survey) {
 // done what they were waiting for. by names the operator, who has accepted the risk.
 func (w *Waits) ProceedWithout(disks []ident.Node, by string, done func(Survey)) {
 	rivals := w.openRivals()
+	w.record(disks, by, rivals) // That comes first.
+	w.store.Sync(func() { w.survey(w.everybody(), request{Waive: disks, By: by}, withRivals(rivals, done)) })
+}
+
+// ProceedOnceConfirmed is ProceedWithout for a user whom most of the metadata's voters cannot confirm, since they are silent. Each node that
+// answers keeps the waiver until they do. That delays nothing, since no queue goes on before the metadata does.
+func (w *Waits) ProceedOnceConfirmed(disks []ident.Node, by string, user meta.User, done func(Survey)) {
+	rivals := w.openRivals()
+	w.whenConfirmed(user, func() { w.record(disks, by, rivals) })
+	w.survey(w.everybody(), request{Waive: disks, By: by, Unconfirmed: &user}, withRivals(rivals, done))
+}
+
+// whenConfirmed calls then once most of the voters have answered, unless any of them knows that the user is no administrator any more.
+func (w *Waits) whenConfirmed(user meta.User, then func()) {
+	known, voters := w.operators(), cmp.Or(w.feed.Cluster(), new(meta.Cluster)).Voters
+	w.survey(voters, request{OperatorsAfter: &known.Version}, func(s Survey) {
+		switch {
+		case !s.HasMajorityOf(voters):
+			w.loop.After(0, func() { w.whenConfirmed(user, then) })
+		case cmp.Or(s.Later, &known).Admit(user):
+			then()
+		default:
+			w.log.Warn("dropped a proceed-without whose user has since been deleted, demoted or given another password", "user", user.Name)
+		}
+	})
+}
+
+// record keeps a waiver's note on this disk, until the metadata has a leader.
+func (w *Waits) record(disks []ident.Node, by string, rivals meta.Rivals) {
 	note := meta.Note{By: by, Action: "accept the risk of loss and proceed without"}
 	for _, n := range disks {
 		note.Nodes = append(note.Nodes, w.nameOf(n))
@@ -159,10 +199,8 @@ func (w *Waits) ProceedWithout(disks []ident.Node, by string, done func(Survey))
 	}
 	slices.Sort(note.Nodes)
 	note.Nodes = slices.Compact(note.Nodes)
-	// The record comes first. It waits on this disk for the metadata to have a leader.
 	w.notes = append(w.notes, note)
 	w.store.Put(notesKey, meta.Encode(w.notes))
-	w.store.Sync(func() { w.survey(w.everybody(), request{Waive: disks, By: by}, withRivals(rivals, done)) })
 }
 
 func (w *Waits) submitNotes() {
@@ -228,10 +266,10 @@ func (w *Waits) answer(req request, send func(reply)) {
 		return
 	}
 	waits := w.evidence.Waits()
-	for _, n := range req.Waive {
-		w.log.Warn(fmt.Sprintf("no longer waiting for %s; confirmed writes that only it has may be lost", w.nameOf(n)),
-			"by", req.By, "queues", waits[n].Queues, "metadata", waits[n].Metadata)
-		w.evidence.Waive(n)
+	if req.Unconfirmed != nil {
+		w.whenConfirmed(*req.Unconfirmed, func() { w.waive(req, w.evidence.Waits()) })
+	} else {
+		w.waive(req, waits)
 	}
 	r := reply{Waits: waits, Names: w.names(waits), Disk: disk}
 	if req.OperatorsAfter != nil {
@@ -240,6 +278,14 @@ func (w *Waits) answer(req request, send func(reply)) {
 		}
 	}
 	send(r)
+}
+
+func (w *Waits) waive(req request, waits map[ident.Node]Wait) {
+	for _, n := range req.Waive {
+		w.log.Warn(fmt.Sprintf("no longer waiting for %s; confirmed writes that only it has may be lost", w.nameOf(n)),
+			"by", req.By, "queues", waits[n].Queues, "metadata", waits[n].Metadata)
+		w.evidence.Waive(n)
+	}
 }
 
 func (w *Waits) collect(s *Survey, from ident.Node, r reply) {

@@ -26,8 +26,8 @@ type Local interface {
 	// minority would mean, and carries it out if it has consent.
 	Recover(ctx context.Context, q *meta.Queue, nodes []ident.Node, consent Consent) (Recovery, error)
 	// ProceedWithout asks every node what its copies wait for, and has them stop waiting
-	// for the given disks, if any. by names who accepted the risk.
-	ProceedWithout(ctx context.Context, disks []ident.Node, by string) (registrar.Survey, error)
+	// for the given disks, if any. by names who accepted the risk. unconfirmed is that user if no majority has confirmed it, or else nil.
+	ProceedWithout(ctx context.Context, disks []ident.Node, by string, unconfirmed *meta.User) (registrar.Survey, error)
 	// AskCopy puts a question of `drover salvage` to any node.
 	AskCopy(ctx context.Context, n ident.Node, q wreck.Question) wreck.Answer
 	// AskForBackup puts a question of `drover backup` to any node. The answer is empty if that is silent.

@@ -198,7 +198,7 @@ paths:
     post:
       operationId: proceedWithout
       summary: Stop waiting for silent nodes
-      description: This can lose confirmed messages. Without `accept_risk` it changes nothing, and says what waits; `nodes` may then be left out. It needs no metadata leader, but a user with a password can accept the risk only while most of the metadata's voters answer.
+      description: This can lose confirmed messages. Without `accept_risk` it changes nothing, and says what waits; `nodes` may then be left out. It needs no metadata leader.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ProceedRequest"}}}
@@ -450,6 +450,8 @@ components:
       type: object
       properties:
         proceeded: {type: boolean}
+        deferred: {type: boolean, description: "It takes effect only once most of the metadata's voters answer, and still know the user."}
+        voters_silent: {type: boolean, description: "Most of the metadata's voters do not answer."}
         awaited:
           type: array
           items:

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/drover-mq/drover/internal/amqp/auth"
 	"github.com/drover-mq/drover/internal/base/health"
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
@@ -27,6 +26,10 @@ type ProceedRequest struct {
 type Proceeding struct {
 	// Proceeded says that the nodes which answered no longer wait for the named ones.
 	Proceeded bool `json:"proceeded"`
+	// Deferred, with that, says that they do so only once most of the metadata's voters answer, and still know the user.
+	Deferred bool `json:"deferred,omitempty"`
+	// VotersSilent says that most of the metadata's voters do not answer.
+	VotersSilent bool `json:"voters_silent,omitempty"`
 	// Awaited are all the nodes that were waited for, named or not.
 	Awaited []Awaited `json:"awaited"`
 	// Unreached are the other nodes that did not answer.
@@ -84,7 +87,7 @@ func (s *server) proceedWithout(r *http.Request) (any, error) {
 		return nil, web.Errorf(http.StatusBadRequest, `give "nodes"`)
 	}
 	cluster := s.metadata.Cluster()
-	survey, err := s.local.ProceedWithout(r.Context(), nil, "")
+	survey, err := s.local.ProceedWithout(r.Context(), nil, "", nil)
 	if err != nil {
 		return nil, err
 	}
@@ -92,35 +95,35 @@ func (s *server) proceedWithout(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	proceeds := req.AcceptRisk && len(disks) > 0
-	if proceeds {
-		if err := checkStillAdministrator(web.User(r), cluster, survey); err != nil {
-			return nil, err
-		}
-		survey, err = s.local.ProceedWithout(r.Context(), disks, requester(r))
+	if !req.AcceptRisk || len(disks) == 0 {
+		return proceeding(cluster, survey, req.Nodes, false), nil
 	}
-	return proceeding(cluster, survey, req.Nodes, proceeds), err
+	unconfirmed, err := unconfirmedUser(web.User(r), cluster, survey)
+	if err != nil {
+		return nil, err
+	}
+	survey, err = s.local.ProceedWithout(r.Context(), disks, requester(r), unconfirmed)
+	doc := proceeding(cluster, survey, req.Nodes, true)
+	doc.Deferred = unconfirmed != nil
+	return doc, err
 }
 
-// checkStillAdministrator does not go by this node's users, since it may have missed a revocation. A majority of the
-// metadata's voters has not. Without one no waiver is of use yet, since no queue goes on before the metadata does.
-func checkStillAdministrator(caller web.Caller, cluster *meta.Cluster, survey registrar.Survey) error {
-	isCaller := func(u meta.User) bool {
-		return u.Name == caller.Name && u.PasswordHash == caller.PasswordHash && auth.RoleOf(u.Tags) == auth.Administrator
-	}
+// unconfirmedUser does not go by this node's users, since it may have missed a revocation. A majority of the
+// metadata's voters has not. It returns the caller's record if there is none to ask, and nil if the caller may proceed at once.
+func unconfirmedUser(caller web.Caller, cluster *meta.Cluster, survey registrar.Survey) (*meta.User, error) {
 	switch {
 	case caller.Token != nil || caller.HoldsSecret:
-	case survey.Later != nil && !slices.ContainsFunc(survey.Later.Users, isCaller):
-		return web.Errorf(http.StatusUnauthorized, "another node knows that user %q has been deleted, is no longer an administrator, or has another password", caller.Name)
+	case survey.Later != nil && !survey.Later.Admit(caller.User):
+		return nil, web.Errorf(http.StatusUnauthorized, "another node knows that user %q has been deleted, is no longer an administrator, or has another password", caller.Name)
 	case !survey.HasMajorityOf(cluster.Voters):
-		return meta.Errorf(meta.Refused, "most of the metadata's voters do not answer, so nothing shows that %q is still an administrator, and no queue could go on yet. "+
-			"Start them, or see `drover recover`. To proceed all the same, give --at and --secret-file in place of --url", caller.Name)
+		return &caller.User, nil
 	}
-	return nil
+	return nil, nil
 }
 
 func proceeding(cluster *meta.Cluster, survey registrar.Survey, named []string, proceeded bool) Proceeding {
 	doc := Proceeding{Proceeded: proceeded, Awaited: []Awaited{}, Unreached: []string{}, Disks: doubtedDisks(cluster, survey.Disks)}
+	doc.VotersSilent = !survey.HasMajorityOf(cluster.Voters)
 	machines, sums := map[ident.Machine]Awaited{}, map[ident.Machine]registrar.Wait{}
 	for n, wait := range survey.Waits {
 		sum := sums[n.Machine()].Plus(wait)

@@ -115,7 +115,7 @@ func (s *symptoms) otherHistory() []finding {
 func waiver(nodes []string) string { return "drover proceed-without " + strings.Join(nodes, " ") }
 
 func (s *symptoms) metadata() []finding {
-	if waits := slices.Concat(s.waits(true), s.erasures(true)); waits != nil || s.hasMetadata {
+	if waits := slices.Concat(s.waits(true), s.erasures(true)); waits != nil && !s.VotersSilent || s.hasMetadata { // No waiver makes a majority.
 		return waits
 	}
 	if len(s.Unreached) == 0 {

@@ -50,6 +50,8 @@ func TestFindingsComeInTheOrderOfTheirRemedies(t *testing.T) {
 	}{
 		{symptoms{}, []string{"metadata_leaderless: "}},
 		{symptoms{Proceeding: awaiting(admin.Awaited{Node: "a", Metadata: true, OldDisk: true}, admin.Awaited{Node: "b", Metadata: true})}, []string{"metadata_waiting: drover proceed-without b"}},
+		{symptoms{Proceeding: admin.Proceeding{VotersSilent: true, Unreached: []string{"b"}, Awaited: []admin.Awaited{{Node: "b", Metadata: true}}}},
+			[]string{"metadata_lost: drover recover --metadata --at HOST:PEERPORT --secret-file FILE"}},
 		{symptoms{hasMetadata: true, Proceeding: awaiting(admin.Awaited{Node: "a", OldDisk: true})}, []string{"old_disks: drover proceed-without a"}},
 		{symptoms{blockedBy(reconcile.NoLeader), true, awaiting(admin.Awaited{Node: "f00d", OtherHistory: true})}, []string{"two_histories: drover proceed-without f00d", "majority_lost: drover recover --all-blocked"}},
 		{symptoms{hasMetadata: true, status: warned(health.SetAsideFiles, health.BindingsLost, health.QueuesWrecked)}, []string{"queues_wrecked: drover salvage QUEUE", "bindings_lost: ", "set_aside_files: "}},

@@ -26,6 +26,10 @@ The risk: this cluster cannot tell whether it is the one that has gone back in t
   - If its nodes still serve, both histories confirm from now on, and nothing warns of %[1]s again.
 `
 
+const deferredWaiver = `That takes effect once most of the metadata's voters answer and confirm your login, since no queue can go on before.
+Start them, or see ` + "`drover recover`" + `. With --at and --secret-file it takes effect at once.
+`
+
 func proceedWithout() *cobra.Command {
 	var req admin.ProceedRequest
 	cmd := &cobra.Command{
@@ -33,7 +37,7 @@ func proceedWithout() *cobra.Command {
 		Short: "Stop waiting for silent nodes, at the risk of loss",
 		Long: `After a power cut, a copy waits for any silent node that may hold confirmed messages which the others
 lack. Starting that node ends the wait, and loses nothing. This command goes on without it. It works while
-the metadata waits too, and is audited. It takes the cluster secret unless most of the metadata's voters run.
+the metadata waits too, and is audited. It takes effect once most of the metadata's voters answer.
 Without --accept-risk it only says what waits, the risk, and the evidence on whether a running node's disk
 has gone back in time.`,
 		Args: cobra.MinimumNArgs(1),
@@ -102,6 +106,9 @@ func (o *operator) printProceeding(req admin.ProceedRequest, doc admin.Proceedin
 		return
 	}
 	o.printf("\nProceeding without %s.\n", list(req.Nodes))
+	if doc.Deferred {
+		o.printf(deferredWaiver)
+	}
 	if len(others) > 0 {
 		o.printf("Some copies still wait for %s.\n", list(others))
 	}

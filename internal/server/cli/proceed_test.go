@@ -17,9 +17,5 @@ func TestProceedingWithoutANodeTakesTypedConsent(t *testing.T) {
 	c.SetDown(true, "n2", "n3")
 	sh.run("proceed-without n2").expect(exitRefused, "Waiting for n2", "are lost", "Nothing was changed")
 	sh.run("proceed-without n2 --accept-risk --url "+c.URL(admintest.Monitor)).expect(exitError, "administrator")
-	sh.run("proceed-without n2 --accept-risk").expect(exitRefused, "most of the metadata's voters do not answer", "--secret-file")
-
-	c.SetDown(false, "n3")
-	c.SetDown(true, "n4")
-	sh.run("proceed-without n2 --accept-risk").expect(0, "Proceeding without n2", "still wait for n4")
+	sh.run("proceed-without n2 --accept-risk").expect(0, "Proceeding without n2", "still wait for n3", "once most of the metadata's voters answer")
 }

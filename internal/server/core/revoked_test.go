@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/amqp"
 	"github.com/drover-mq/drover/internal/amqp/auth"
+	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/control/registrar"
 )
@@ -133,5 +134,48 @@ func TestASurveyBringsTheOperatorsThatItsNodeHasMissed(t *testing.T) {
 	}
 	if s := survey(others[0]); s.Later != nil {
 		t.Errorf("the older operators count as later: %+v", s.Later)
+	}
+}
+
+func TestAWaiverAtAMinorityTakesEffectOnceTheVotersConfirmItsUser(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		r := newRig(t, 1, 3)
+		ann := meta.User{Name: "ann", PasswordHash: "hash", Tags: []string{"administrator"}}
+		r.do(r.nodes[0], meta.PutUser{User: ann})
+		r.do(r.nodes[0], meta.PutUser{User: meta.User{Name: "bob", PasswordHash: "hash", Tags: ann.Tags}})
+		r.RunFor(5 * time.Second)
+		stale := except(r.nodes, r.metadataLeader())[0]
+		other, dead := except(r.nodes, stale)[0], except(r.nodes, stale)[1]
+		given := []ident.Node{dead.Mesh.Self()}
+		r.crash(stale)
+		if r.RunFor(10 * time.Second); isDeleted {
+			r.do(other, meta.DeleteUser{Name: "ann"})
+		}
+		other.cut = true
+		r.crash(dead)
+		r.start(stale)
+		call(r, stale, func(done func(bool, error)) {
+			stale.Registrar.Waits.ProceedOnceConfirmed(given, "ann", ann, func(registrar.Survey) { done(true, nil) })
+		})
+		isAwaited := func() bool {
+			s := call(r, stale, func(done func(registrar.Survey, error)) {
+				stale.Registrar.Waits.Survey(func(s registrar.Survey) { done(s, nil) })
+			})
+			_, is := s.Waits[given[0]]
+			return is
+		}
+		if r.RunFor(time.Minute); !isAwaited() {
+			t.Fatal("the waiver has taken effect at a minority")
+		}
+		other.cut = false
+		if r.RunFor(10 * time.Second); !isDeleted && isAwaited() {
+			t.Error("the waiver has not taken effect")
+		}
+		r.start(dead)
+		r.converge(other)
+		audit := call(r, other, other.Feed.Audit)
+		if isNoted := slices.ContainsFunc(audit, func(e meta.AuditEntry) bool { return e.By == "ann" }); isNoted == isDeleted {
+			t.Errorf("its user was deleted: %v, and the audit has %+v", isDeleted, audit)
+		}
 	}
 }

@@ -63,12 +63,15 @@ func (n local) Recover(ctx context.Context, q *meta.Queue, nodes []ident.Node, c
 	})
 }
 
-func (n local) ProceedWithout(ctx context.Context, disks []ident.Node, by string) (registrar.Survey, error) {
+func (n local) ProceedWithout(ctx context.Context, disks []ident.Node, by string, unconfirmed *meta.User) (registrar.Survey, error) {
 	return loop.Await(ctx, n.loop, func(done func(registrar.Survey, error)) {
 		finish := func(s registrar.Survey) { done(s, nil) }
-		if waits := n.core.Registrar.Waits; len(disks) == 0 {
+		switch waits := n.core.Registrar.Waits; {
+		case len(disks) == 0:
 			waits.Survey(finish)
-		} else {
+		case unconfirmed != nil:
+			waits.ProceedOnceConfirmed(disks, by, *unconfirmed, finish)
+		default:
 			waits.ProceedWithout(disks, by, finish)
 		}
 	})

@@ -274,7 +274,7 @@ func (l local) Explain(_ context.Context, _ ident.Group, nodes []ident.Node) (ad
 }
 
 // ProceedWithout has one copy wait for each node that is down.
-func (l local) ProceedWithout(context.Context, []ident.Node, string) (registrar.Survey, error) {
+func (l local) ProceedWithout(context.Context, []ident.Node, string, *meta.User) (registrar.Survey, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	survey := registrar.Survey{Waits: map[ident.Node]registrar.Wait{}, Names: map[ident.Node]string{}, Later: l.faults.LaterOperators}

@@ -6,8 +6,11 @@ import (
 	"github.com/drover-mq/drover/test/lab/timeline"
 )
 
+// usualMillis is the p99 that a move may have. One collection takes a second of a quiet cluster to twice its usual p99.
+const usualMillis = 30
+
 // noteReturnToUsual reports how long after the last nodes came back the confirms of each later second had a p99 of under a second,
-// and one of at most twice that of the worst steady second.
+// and one of at most twice that of the worst steady second, or usualMillis.
 func (r *run) noteReturnToUsual() {
 	if r.watcher == nil || r.watcher.goal().recoveredAt == 0 || r.Report.Periods[0].Name != "before" {
 		return
@@ -23,5 +26,5 @@ func (r *run) noteReturnToUsual() {
 		return 0
 	}
 	r.figures["under_1s_after_s"] = timeUntil(1000)
-	r.figures["usual_after_s"] = timeUntil(2 * seconds.Between(steady.From, steady.To).WorstP99Millis(1))
+	r.figures["usual_after_s"] = timeUntil(max(2*seconds.Between(steady.From, steady.To).WorstP99Millis(1), usualMillis))
 }

@@ -121,3 +121,49 @@ func TestALeaderThatWasReplacedWhileItWasDownDoesNotStand(t *testing.T) {
 		})
 	}
 }
+
+// restartAll cuts the power of every node, and returns once some copy takes part again.
+func (c *testCluster) restartAll(prepare func()) {
+	for _, n := range c.nodes {
+		c.crash(n)
+	}
+	prepare()
+	for _, n := range c.nodes {
+		c.start(n)
+	}
+	takesPart := func(n *testNode) bool { return n.group().takesPart() }
+	c.await("a copy takes part", 2*time.Second, func() bool { return slices.ContainsFunc(c.nodes, takesPart) })
+}
+
+func TestTheOthersLeaveTheElectionToALastLeaderThatIsSlowToStand(t *testing.T) {
+	seeds(t, 3, func(c *testCluster) {
+		last := c.leader()
+		c.commit(1, 10)
+		c.RunFor(time.Second)
+		c.restartAll(func() {
+			c.onStart = func(n *testNode) {
+				if n == last { // It has many others to begin first.
+					n.campaigns.started = campaignBurst
+					n.campaigns.timer = n.loop.After(3*campaignGap, func() { n.campaigns.started = 0; n.campaigns.run() })
+				}
+			}
+		})
+		if c.leader() != last {
+			c.Error("another has been elected")
+		}
+	})
+}
+
+// A leader sends its entries before it has synced them.
+func TestAFollowerStandsAtOnceForALastLeaderThatHasLostEntries(t *testing.T) {
+	seeds(t, 3, func(c *testCluster) {
+		last := c.leader()
+		c.commit(1, 10)
+		c.RunFor(time.Second)
+		last.stalled = new([]func())
+		c.must(last.group().Propose([]byte("x")))
+		c.RunFor(20 * time.Millisecond)
+		c.restartAll(func() { last.stalled = nil })
+		c.await("a leader", campaignGap/2, func() bool { return c.findLeader() != nil })
+	})
+}

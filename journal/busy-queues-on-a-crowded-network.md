@@ -13,7 +13,10 @@ That gateway's session was full, with 8 MiB on their way, so each message was in
 - The links that were [bypassed](../docs/operations.md#when-a-link-breaks) again and again were mostly those of the few nodes with the heaviest flows.
 - At a pass of 130 ms [each of our windows](busy-queues-at-a-distance.md) lets in 60,000 a second or more, while the door is open. It was open for most of that time.
 
-So one connection, or one pair of machines, carried only 8 to 14 MB/s. The run recorded neither TCP's state nor a bare stream, so **which of the two it was is not known.** No window was changed.
+So one path carried only 8 to 14 MB/s, where the queue needs 19 from its gateway to its leader, and from there to each follower.
+
+**A second run showed that this is the network's limit for one pair of machines.** It had a bare round trip of 15 ms, and recorded TCP's state. One bare stream between two loaded machines got 23 MB/s, and the busiest queue stayed 3 to 19 s behind.
+On the 14 connections with most unsent bytes, TCP's own round trip was 38 to 295 ms, with up to 2 or 3 MB on their way. So the line was in the network. Five had resent 1 to 3% of their packets, against 0.06% of all. No window was changed.
 
 ## What could be shown on one machine
 
@@ -29,8 +32,8 @@ One queue got 18,000 messages a second for 25 s, from a node without a copy. The
 | 40 ms, with quick swings | 234, 244 | 220, 226 | 2,998, 6,226 | 885, 1,393 |
 | 31 ms, and a packet in 1,000 lost | 201, 203 | 176, 193 | 2,097, 2,523 | 228, 688 |
 
-So links now use CUBIC there, as they do on most Linux systems anyway. The price is on a lossy network: with 5 packets in 1,000 lost, a bare stream of 20 MB/s had a p99 of 1,344 ms with CUBIC, and 150 with BBR.
-Beside one node of ten that lost 20% of its packets, at 31 ms, the p99 of all confirms was 2.0 s, against 0.4 (one run each, of 32 s). So this is worth keeping only if it helps at full size, which has yet to be seen.
+So I had [links use CUBIC](busy-queues-on-a-crowded-network-cubic.patch), as they do on most Linux systems anyway. The price is on a lossy network: with 5 packets in 1,000 lost, a bare stream of 20 MB/s had a p99 of 1,344 ms with CUBIC, and 150 with BBR.
+Beside one node of ten that lost 20% of its packets, at 31 ms, the p99 of all confirms was 2.0 s, against 0.4 (one run each, of 32 s). **I took it out again** after the second run: my tunnel had no bottleneck, and the real one has, and loses packets there. CUBIC was never run on those machines.
 I first took BBR for the whole cause, since it fell behind in most of the first runs. But with the door held open it confirmed the whole rate.
 
 **The door did the rest.** A load that begins at once finds the door without a baseline. It narrows to a quarter of the rate for about 1.5 s, guesses the baseline, and widens. It must then keep up for a second to open.
@@ -50,6 +53,7 @@ The [last three](busy-queues-on-a-crowded-network-guesses.patch) weaken the prot
 
 ## What stands in the way
 
+- One queue gets no more than one pair of machines carries.
 - The door cannot tell a crowded network from its neighbours' overload. With passes of over 100 ms and room for only 1.3 times the demand, a door that has narrowed stays so, and the busiest publisher falls behind without a bound.
 - In the same model eight nodes on a full cluster outbid each other with either rule, to about 3 s after a minute. Two and four do not. That was not tried on real nodes.
 - A prefetch of 4,096 allows about 18,000 deliveries a second when an ack takes 170 ms to make room. That is the likeliest bound of the deliveries above.

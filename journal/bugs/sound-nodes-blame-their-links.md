@@ -34,10 +34,13 @@ The last three columns are the median seconds, over five seeds, until a node tha
 | **the crowd counts, and the share grows with the lag** | 0; 3 | 0.9 | 0.9 | 2.1 |
 
 My first rule asked for half of the links from a lag of 6 ms on, and had the same figures. But ten real nodes of five cells lag by about that much on a shared machine, and one that lost 10% of its packets was then found after 9.6 s, in place of 2.8 (one run each).
+With the final rule both builds found it after 1.5 to 1.6 s, in two runs each on a quieter machine, where the lag was 2 ms.
 
 The real run had about five times as many verdicts as the replay. It had four busy cells on each machine, of which any one convicts it, and their loops add to the round trips.
 
 A sick node's idle queues were not in the drain's way. They are handed over by the shelf, in the scheduler's last class, and the two nodes that fell sick in mid-drain ended their drain's moves after 8.1 and 8.5 s, like the others.
+
+A node whose own traffic fills the paths to several peers can still be called slow. The fix has not yet run at full size.
 
 ## Tests
 

@@ -6,6 +6,3 @@ import "net"
 
 // giveUpEarly is possible only on Linux.
 func giveUpEarly(net.Conn) {}
-
-// avoidBBR is needed only on Linux.
-func avoidBBR(net.Conn) {}

@@ -482,7 +482,7 @@ func TestRabbitMQ4MessageKeepsItsSubjectInAMove(t *testing.T) {
 	}
 }
 
-// RabbitMQ ends a session of AMQP 1.0 to which it should deliver that content type.
+// RabbitMQ ends a session of AMQP 1.0 to which it should deliver either of those.
 func TestRabbitMQ4MessageThatHasNoFormInAMQP10MovesWithConsent(t *testing.T) {
 	t.Parallel()
 	from, to := startRabbitMQ4(t, 1).withoutDeliveryLimit(t).side, startLoneDrover(t)
@@ -490,7 +490,11 @@ func TestRabbitMQ4MessageThatHasNoFormInAMQP10MovesWithConsent(t *testing.T) {
 	for _, kind := range kinds {
 		old.queue(kind, table{"x-queue-type": kind})
 		old.send("", kind, "a", "b")
-		old.sendMessage("", kind, amqp.Publishing{ContentType: "\xff", ReplyTo: "\xfd", Body: []byte("odd")})
+		odd := amqp.Publishing{ContentType: "\xff", ReplyTo: "\xfd", Body: []byte("odd")}
+		if kind == "classic" {
+			odd = amqp.Publishing{Headers: table{"d": amqp.Decimal{Scale: 1, Value: 5}}, Body: odd.Body}
+		}
+		old.sendMessage("", kind, odd)
 		old.send("", kind, "c")
 	}
 	refused := startMover(t, from, to).finish(t, 1)

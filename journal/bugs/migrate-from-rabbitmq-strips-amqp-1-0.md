@@ -15,7 +15,7 @@ The mover speaks AMQP 0-9-1, and the source converts the message for it without 
 The mover reads each window from RabbitMQ 4 twice ([preview.go](../../internal/server/migrate/preview.go)). The preview is over AMQP 1.0, and settles nothing. The consumer then takes the messages before the first that has a subject, a `to`, a group sequence, a reply group, an absolute expiry or a footer. There the queue fails.
 A digest of each body ties the two reads together. It gives a message its true `redelivered` flag back, and stops the consumer at one that has come forward meanwhile.
 
-Where there can be no preview, the queue needs `--allow-conversion`: under a delivery limit, from an old Drover, and at a message with text that is not UTF-8, which ends RabbitMQ's session.
+Where there can be no preview, the queue needs `--allow-conversion`: under a delivery limit, from an old Drover, and at a message that crashes RabbitMQ's session, as a decimal header or a property that is not UTF-8 does. A classic queue then adds `x-delivery-count` to that window's messages.
 
 | option | verdict |
 |---|---|

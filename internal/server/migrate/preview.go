@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"strings"
+	"regexp"
 	"time"
 
 	amqp10 "github.com/Azure/go-amqp"
@@ -18,7 +18,12 @@ import (
 // errUnseen ends a consumer at a message that has come forward since its preview, as by its priority.
 var errUnseen = errors.New("the source delivers other messages over AMQP 0-9-1 than it has shown over AMQP 1.0. Run this again, or give --allow-conversion")
 
-var errNoPreview = errors.New("RabbitMQ cannot show one of its next messages over AMQP 1.0, since some property is not UTF-8, so the mover cannot tell which came that way. Those " + conversionAdvice)
+// errNoPreview ends the move of a queue, since each further try would crash a session at the source. failsToConvert matches RabbitMQ's words for that.
+var (
+	errNoPreview = errors.New("RabbitMQ cannot show one of its next messages over AMQP 1.0, as when a property is not UTF-8 or a header is a decimal. " +
+		"So the mover cannot tell which came that way. Those " + conversionAdvice)
+	failsToConvert = regexp.MustCompile(`Session error: (bad_return_value|function_clause)`)
+)
 
 // A preview has the messages at the head of a queue that lose nothing, by their bodies.
 type preview struct {
@@ -153,7 +158,7 @@ func (w *worker) whileAttached(ctx context.Context, q *queue, use func(context.C
 	switch {
 	case err == nil, errors.Is(err, errUncounted):
 		return err
-	case strings.Contains(err.Error(), "invalid_input"):
+	case failsToConvert.MatchString(err.Error()):
 		return errNoPreview
 	}
 	w.closePreviewer()

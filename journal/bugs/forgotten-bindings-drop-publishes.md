@@ -15,13 +15,15 @@ Only the metadata has bindings, and nothing tells a route that was forgotten fro
 In that hour, the quarantine takes each message that would be confirmed without a route ([forgottenroutes.go](../../internal/frontend/broker/forgottenroutes.go)). Its confirm waits for that.
 This leaves out what is returned, retained, sent without confirms or with QoS 0, or sent to a name that begins with `amq.`, as replies are.
 
-It costs room: events without a subscriber are stored for an hour after each recovery, and count for their vhost's limit until the quarantine is purged.
+A commit that also acks fixes its targets before it stores anything, so it cannot use the quarantine. It is refused if such a message was sent by name or to a direct exchange, and its job comes again.
+
+A worker that commits announcements to a direct exchange without a binding therefore stops for that hour, unless it has a queue bound. And the fix costs room: events without a subscriber are stored for an hour after each recovery, and count for their vhost's limit until the quarantine is purged.
 
 ## What is left
 
 - A publish after that hour.
 - A publish that some other queue takes. The forgotten queue misses it.
-- The result of a transaction that also acks. Its targets are fixed before it is stored, so the quarantine would have to be one of them.
+- A transaction that also acks, and publishes to a fanout, topic or headers exchange. To refuse it would stop every worker that announces its jobs to nobody.
 
 | option | verdict |
 |---|---|
@@ -31,4 +33,4 @@ It costs room: events without a subscriber are stored for an hour after each rec
 
 ## Tests
 
-`broker/forgottenroutes_test.go`. There `TestAJobIsNotFinishedByAResultWhoseRouteMayBeForgotten` is expected to fail.
+`broker/forgottenroutes_test.go`. There `TestAJobIsNotFinishedByABroadcastWhoseRouteMayBeForgotten` is expected to fail.

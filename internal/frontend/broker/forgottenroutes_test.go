@@ -72,15 +72,29 @@ func TestACommittedMessageWhoseRouteMayBeForgottenIsKept(t *testing.T) {
 	a.r.wantQueue("q", "result")
 }
 
-func TestAJobIsNotFinishedByAResultWhoseRouteMayBeForgotten(t *testing.T) {
-	known.Bug(t, "forgotten-bindings-drop-publishes", "both are gone")
-	a := afterARecovery(t)
+// commitAResult returns how many of a job and its result are left.
+func (a *app) commitAResult(exchange string) int {
 	a.send("", "q", "job")
 	job := a.mustGet("q", false)
 	a.do(a.TxSelect)
-	a.sendLoosely("amq.direct", "forgotten")
+	a.sendLoosely(exchange, "forgotten")
 	a.Settle(job.Tag, false, Ack)
-	if a.try(a.TxCommit) == nil && len(a.r.takeQuarantined()) == 0 {
+	_ = a.try(a.TxCommit) // Either answer may be right.
+	a.Close(nil)
+	return len(a.r.takeQuarantined()) + len(a.r.take("q"))
+}
+
+func TestAJobIsNotFinishedByAResultWhoseRouteMayBeForgotten(t *testing.T) {
+	for _, exchange := range []string{"", "amq.direct"} {
+		if left := afterARecovery(t).commitAResult(exchange); left != 1 {
+			t.Errorf("through %q, %d are left", exchange, left)
+		}
+	}
+}
+
+func TestAJobIsNotFinishedByABroadcastWhoseRouteMayBeForgotten(t *testing.T) {
+	known.Bug(t, "forgotten-bindings-drop-publishes", "both are gone")
+	if afterARecovery(t).commitAResult("amq.topic") == 0 {
 		t.Error("both are gone")
 	}
 }

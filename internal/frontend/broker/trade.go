@@ -108,7 +108,7 @@ func (ch *Channel) answeredByQueues(msg publisher.Message, f publisher.Fate) {
 	case mayTrade(&msg, f):
 		holdBack(ch).await(msg, f)
 	case f == publisher.Unroutable && mayHaveLostItsRoute(ch, &msg):
-		holdBack(ch).quarantine(msg, "it has no route, and a recovery of the metadata may have forgotten that")
+		keepForItsRoute(ch, msg)
 	default:
 		ch.answered(msg, f)
 	}

@@ -29,9 +29,9 @@ type Message struct {
 	FoundAllFull bool
 	// FailedOnlyAtLimits says that length limits have refused it, and that any other queues have it.
 	FailedOnlyAtLimits bool
-	// IsAddressed says that it is neither a broadcast nor for a queue that a server has named, as replies are. It is set only with LastJob.
+	// IsAddressed says that it is neither a broadcast nor for a queue that a server has named, as replies are. It is set only with LastJob or Committing.
 	IsAddressed bool
-	// routeSum stands for the queues to which it was last routed. It too is set only with LastJob.
+	// routeSum stands for the queues to which it was last routed. It is set only with LastJob.
 	routeSum uint64
 	// InPlaceOf is set if it stands in the quarantine for a message that had no route.
 	InPlaceOf *Message

@@ -409,7 +409,7 @@ func (pb *Publisher) Route(r *router.Router, msg *Message, seq uint64, route *ro
 		pb.client.Refuse(err)
 	}
 	msg.markBroadcast(entrance, len(route.Queues))
-	if msg.LastJob != 0 {
+	if msg.LastJob != 0 || msg.Committing {
 		msg.markAddressed(entrance)
 	}
 	return err == nil

@@ -324,7 +324,7 @@ func (sh *shelver) shelfFor(w *group) (*multiraft.Shelf, int) {
 }
 
 const (
-	// shelfPause follows the start of a shelf's move, for each step that it costs, so that no turn starts two. It grows while the loop lags.
+	// shelfPause follows the start of a shelf's move, for each step that it costs, so that no short turn starts two.
 	shelfPause = 300 * time.Microsecond
 	// limitedPauseMax is how long a limit can hold up the next shelf, even after it is lifted.
 	limitedPauseMax = 3 * time.Second
@@ -344,7 +344,7 @@ func (sh *shelver) gather(w *group) (*group, sched.Cost, time.Duration) {
 		return nil, 0, 0
 	}
 	cost, bytes := sched.Shelf(shelf.Len(), boarded), shelf.Load().BodyBytes
-	pause := loop.Yielding(s.loop, time.Duration(cost/sched.Steps(1)*sched.Cost(shelfPause)))
+	pause := time.Duration(cost / sched.Steps(1) * sched.Cost(shelfPause))
 	if limit := s.throttle().MoveBytesPerSecond; limit > 0 { // No receiver fetches these bodies, so their sender keeps to the operator's limit.
 		pause = max(pause, min(time.Duration(bytes)*time.Second/time.Duration(limit), limitedPauseMax))
 	}

@@ -31,7 +31,9 @@ const (
 	// node at the first level once more for each slowConfirm beyond quickConfirm, and at startPartMax times that level at most.
 	quickConfirm = 3 * time.Millisecond
 	slowConfirm  = 12 * time.Millisecond
-	startPartMax = 2
+	startPartMax = 4
+	// That most takes about two thirds of a loop. It is halved where a confirm lasts under spareLags of the loop's lags, of which it waits for six.
+	spareLags = 24
 	// A cluster keeps keptPart of its mean rate over about the last keptPeriods, and probePart of its first rate.
 	// Clients have borne that mean, so if much less does not relieve them, the cause is likely to be a stall that passes.
 	keptPart    = 0.5
@@ -290,10 +292,19 @@ func (f *flow) terms() terms {
 	t, part := pace.terms(), min(max(startNodes/Cost(f.share.pool.Nodes()), startPartMin), 1)
 	t.least = t.start * part * probePart
 	if f.startsMoves() && !f.share.scheduler.gauge.wasOver() { // Confirms that are slow for distance or disks leave room for moves, and those that moves slow do not.
-		part = max(part, min(Cost(f.share.confirms.atRest-quickConfirm)/Cost(slowConfirm), startPartMax))
+		part = max(part, f.share.slowPart())
 	}
 	t.start = min(t.start*part, t.most)
 	return t
+}
+
+// slowPart is the part of the first level at which moves may begin because confirms are slow.
+func (sh *share) slowPart() Cost {
+	usual, most := sh.confirms.atRest, Cost(startPartMax)
+	if usual < spareLags*sh.scheduler.gauge.strain.UsualOfLoop {
+		most /= 2
+	}
+	return min(Cost(usual-quickConfirm)/Cost(slowConfirm), most)
 }
 
 // fill gives credit. It also begins a run of work, if one has come.

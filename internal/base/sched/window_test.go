@@ -43,6 +43,16 @@ func TestSlowConfirmsDoNotRaiseTheLeastRate(t *testing.T) {
 	}
 }
 
+func TestOnlyANodeWithCPUToSpareStartsAtTheHighestRate(t *testing.T) {
+	f := newFleet(Balanced, 6, 1e6)
+	f.base = 60 * time.Millisecond
+	f.moves[0].n.WatchLag(func() Lags { return Lags{Loop: f.base / 10} }, func(Strain) {})
+	f.RunFor(time.Minute)
+	if starved, far := f.moves[0].flow.terms().start, f.moves[2].flow.terms().start; starved != startPartMax/2 || far != startPartMax {
+		t.Errorf("a starved node starts at %v, and one with distant copies at %v", starved, far)
+	}
+}
+
 func TestANodeWithoutClientsStartsByItsQueuesCommits(t *testing.T) {
 	w := virtual.NewWorld(1)
 	const commit = 40 * time.Millisecond

@@ -17,12 +17,14 @@ type doorway struct {
 	*virtual.World
 	t         *testing.T
 	scheduler *sched.Scheduler
+	own       *virtual.Loop
 	started   []ident.Group
 }
 
 func newDoorway(t *testing.T, movesMax int) *doorway {
 	d := &doorway{World: virtual.NewWorld(1), t: t}
 	l := d.NewLoop()
+	d.own = l
 	d.scheduler = sched.New(l, func() sched.Delays { return sched.Delays{} })
 	d.admission = newAdmission(l, 5, Options{MovesMax: movesMax, Scheduler: d.scheduler}, d)
 	d.RunFor(time.Second)
@@ -171,4 +173,18 @@ func TestMovesPassThoseThatANodeHasNoRoomFor(t *testing.T) {
 		t.Errorf("once one of the two nodes has room, %v have started", d.started)
 	}
 	d.expect(0, 1, 3, 4, 6, 5, 2)
+}
+
+func TestALateTurnStartsSeveralShelves(t *testing.T) {
+	d := newDoorway(t, 100)
+	d.own.FeignedLag = 70 * time.Millisecond
+	for id := range ident.Group(10) {
+		d.enqueue(sched.Drain, applicant{&group{id: 100 + 2*id}, 3, 0, 6, 0}, sched.Steps(2))
+	}
+	for started := true; started; {
+		_, started = d.Start(sched.Drain)
+	}
+	if len(d.started) != 4 {
+		t.Errorf("%d shelves of 10 ms started in a turn that was 70 ms late", len(d.started))
+	}
 }

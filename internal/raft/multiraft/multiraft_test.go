@@ -97,6 +97,21 @@ func TestAHandoverToANodeThatDiesIsGivenUp(t *testing.T) {
 	})
 }
 
+// The followers of a sick leader stand by themselves, at about the moment at which it hands over.
+func TestAnHeirThatHasJustStoodTakesOver(t *testing.T) {
+	seeds(t, 3, func(c *testCluster) {
+		l, heir := c.leader(), c.nodes[1]
+		c.commit(1, 10)
+		c.RunFor(3 * time.Second)
+		heir.loop.Post(func() {
+			heir.group().raft().Campaign()
+			heir.group().process()
+		})
+		l.loop.Post(func() { l.group().HandOver(heir.group().ID()) })
+		c.await("the handover", 100*time.Millisecond, heir.group().Leading)
+	})
+}
+
 func TestATruncatedChangeDoesNotBlockLaterOnes(t *testing.T) {
 	seeds(t, 4, func(c *testCluster) {
 		old := c.leader()

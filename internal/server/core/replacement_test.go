@@ -228,3 +228,31 @@ func TestALeaverHandsOverOnTheAnswersToItsLastChange(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIdleQueueIsHandedOverAgainSoonAfterAFailure(t *testing.T) {
+	r := newRig(t, 1, 5)
+	via := r.metadataLeader()
+	var leaver *machine
+	var q *meta.Queue
+	for i := 0; leaver == nil || leaver == via; i++ {
+		q = r.declare(via, fmt.Sprint("q", i))
+		r.converge(via)
+		leaver = r.leaderOf(q.Group)
+	}
+	r.net.Delay = func(_, _ string) time.Duration { return 10 * ms }
+	g := leaver.Raft.Replica(q.Group)
+	via.loop.Post(func() {
+		via.Feed.Do(meta.Drain{Selection: selectionOf([]*machine{leaver})}, func(meta.Result, error) {})
+	})
+	var closedAt time.Duration
+	r.net.Lose = func(from, _ string) bool { // The word to take over is lost.
+		if closedAt == 0 && !g.Leading() {
+			closedAt = r.Now()
+		}
+		return from == leaver.name && closedAt != 0 && r.Now()-closedAt < 100*ms
+	}
+	r.await("the first handover", func() bool { return closedAt != 0 })
+	if !r.RunUntil(1500*ms, func() bool { return !leaver.Raft.Has(q.Group) }) {
+		t.Errorf("it leads: %t, with the members %v", g.Leading(), g.Config())
+	}
+}

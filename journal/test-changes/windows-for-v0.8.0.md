@@ -8,4 +8,4 @@
 | `core`: `TestMovesAddLittleToTheLagOfANodeThatIsShortOfCPU` | new | It takes over the case of a node that lagged before the drain. Its lag grows with its moves, as a starved node's does. |
 | `sched`: `TestTheWindowFollowsTheLag` | now `TestTheWindowFollowsTheLagThatMovesAdd`, and `TestLagClosesTheWindowWithinTwoSeconds` | The window's fields are gone. The same course is played through two schedulers, at four usual lags. |
 | `sched`: `TestSlowConfirmsDoNotRaiseTheLeastRate` | The node that must not start faster lags by 200 ms in a move, and not by 50 ms at rest. | A node that is only short of CPU is guarded by its windows. With a slow start as well, it ended a rack's drain seconds after the others. |
-| `steward`: `TestAStepWaitsForTheEvidenceThatItDependsOn` | A transferee must have been reached since the last change was proposed, and not since it was committed. | The answer to that change is such a round trip. A second one cost each handover 60 ms, or 200 if the first answer had aged meanwhile. |
+| `steward`: `TestAStepWaitsForTheEvidenceThatItDependsOn` | The transferee's case takes away a new field too, and another case is added. | A shelf's transferee must have been reached since the last change was proposed. A single queue's rule is as it was. |

@@ -40,7 +40,7 @@ type memberEvidence struct {
 
 	tripIsRecent    bool // a round trip to its node began within learnerTripMax
 	tripSinceChange bool // one began after the placement and the configuration last changed
-	tripSinceStep   bool // one began after the placement last changed, and the last change of members was proposed
+	tripSinceStep   bool // the same, as a handover needs it: see lastStepAt
 
 	nodeDown bool
 	downFor  time.Duration // if nodeDown
@@ -60,7 +60,7 @@ func (e evidence) confirm(v reconcile.View, step reconcile.Step) (confirmed reco
 		if step.Action == reconcile.Transfer && m.Replica == step.To {
 			// A handover closes the queue until it succeeds or is given up. A whole
 			// move can fit into transfereeSilenceMax, so the transferee's node must
-			// also have been reached since the last step. The answer to that step shows so.
+			// also have been reached since the last step.
 			acknowledged, tripMade = heard.silence <= transfereeSilenceMax, heard.tripSinceStep
 		}
 		if promoted {

@@ -191,27 +191,31 @@ func TestTimeOfAReplacement(t *testing.T) {
 	}
 }
 
-// A leaver that leads hands over in the middle of its move. If its successor is near, that one's answer has aged by the time that the change commits.
+// A leaver that leads a shelf hands over in the middle of its move. If its successor is near, that one's answer has aged by the time that the change commits.
 func TestALeaverHandsOverOnTheAnswersToItsLastChange(t *testing.T) {
 	const trip = 70 * ms
 	for _, toNewcomer := range []time.Duration{trip / 2, ms} {
 		r := newRig(t, 1, 4)
 		first, leaver, newcomer := r.nodes[0], r.nodes[2], r.nodes[3]
 		r.do(first, meta.SetMaintenance{Selection: selectionOf([]*machine{newcomer}), On: true})
-		for i := range 60 {
+		for i := range 900 {
 			r.declare(first, fmt.Sprint("q", i))
 		}
 		r.converge(first)
+		r.RunFor(15 * time.Second)
 		r.net.Delay = func(from, to string) time.Duration {
 			if from == newcomer.name || to == newcomer.name {
 				return toNewcomer
 			}
 			return trip / 2
 		}
+		if leaver.Raft.Shelves().Len() == 0 {
+			t.Fatal("the leaver has no shelf")
+		}
 		waited := map[ident.Group]time.Duration{}
 		r.every(ms, func() {
 			for _, g := range leaver.Raft.Replicas() {
-				if g.Leading() && g.Config().HasReserves() && g.GroupID() != ident.MetaGroup {
+				if g.Leading() && g.Config().HasReserves() && g.GroupID().IsShelf() {
 					waited[g.GroupID()] += ms
 				}
 			}
@@ -223,7 +227,7 @@ func TestALeaverHandsOverOnTheAnswersToItsLastChange(t *testing.T) {
 		r.await("the drain", leaver.bare)
 		for g, d := range waited {
 			if d > trip*2/3 {
-				t.Fatalf("with %v to the newcomer, queue %v waited for %v", toNewcomer, g, d)
+				t.Fatalf("with %v to the newcomer, shelf %v waited for %v", toNewcomer, g, d)
 			}
 		}
 	}

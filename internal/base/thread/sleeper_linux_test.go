@@ -14,8 +14,8 @@ func TestASleeperNoticesThatItsProcessWasStopped(t *testing.T) {
 	const period, stop = 50 * time.Millisecond, time.Second
 	if os.Getenv("DROVER_TEST_SLEEPER") != "" {
 		for s := NewSleeper(); ; {
-			stopped := s.Sleep(period)
-			_, knows := s.waitedForCores()
+			stopped := s.Sleep(period, 3)
+			_, knows := s.statsAfter.waitedForCores()
 			fmt.Println(int64(stopped), knows)
 		}
 	}

@@ -33,8 +33,8 @@ func NewSleeper() *Sleeper { return new(Sleeper) }
 func (*Sleeper) Close() {}
 
 // Sleep returns zero.
-func (*Sleeper) Sleep(d time.Duration) (stopped time.Duration) {
-	time.Sleep(d)
+func (*Sleeper) Sleep(period time.Duration, periods int) (stopped time.Duration) {
+	time.Sleep(period * time.Duration(periods))
 	return 0
 }
 

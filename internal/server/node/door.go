@@ -89,13 +89,12 @@ func (n *node) openPorts() error {
 
 // keepDoor admits, blocks and evicts clients as the core says, until the node stops.
 func (n *node) keepDoor(ctx context.Context) {
-	gateway, ticker := n.gateway.Load(), time.NewTicker(doorPeriod)
-	defer ticker.Stop()
+	gateway := n.gateway.Load()
 	var stopEvicting context.CancelFunc
 	remindAt := time.Now().Add(joinPatience)
 	for {
 		select {
-		case <-ticker.C:
+		case <-nextPeriod(doorPeriod):
 		case <-ctx.Done():
 		case <-n.alive.Done():
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"runtime/debug"
-	"time"
 )
 
 // A burst of work, such as an import, leaves a heap that Go collects only after two minutes, and returns to the system more slowly still.
@@ -40,14 +39,12 @@ func (w *burstWatch) hasEnded(allocatedBytes uint64, isStrained bool) bool {
 }
 
 func giveBackAfterBursts(ctx context.Context, isStrained func() bool) {
-	periods := time.NewTicker(pacePeriod)
-	defer periods.Stop()
 	var watch burstWatch
 	for total := uint64(0); ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-periods.C:
+		case <-nextPeriod(pacePeriod):
 		}
 		before := total
 		if total = readMetric("/gc/heap/allocs:bytes"); watch.hasEnded(total-before, isStrained()) {

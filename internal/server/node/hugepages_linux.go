@@ -36,13 +36,11 @@ func joinHugePages(ctx context.Context) {
 	if !strings.Contains(string(mode), "[madvise]") || strings.TrimSpace(string(size)) != fmt.Sprint(hugePageBytes) {
 		return
 	}
-	periods := time.NewTicker(hugePeriod)
-	defer periods.Stop()
 	for allocated := uint64(0); ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-periods.C:
+		case <-nextPeriod(hugePeriod):
 		}
 		before := allocated
 		allocated = readMetric("/gc/heap/allocs:bytes")

@@ -50,15 +50,15 @@ func (n *node) shareLogins(verifier *auth.Verifier) {
 
 // auditLogins records failed logins in the log and the cluster's audit list, until the node stops.
 func (n *node) auditLogins(verifier *auth.Verifier) {
-	for pause := auditPeriod; ; {
+	for pause := nextPeriod(auditPeriod); ; {
 		select {
-		case <-time.After(pause):
+		case <-pause:
 		case <-n.alive.Done():
 			return
 		}
 		failures := verifier.TakeFailures()
 		if len(failures) == 0 {
-			pause = auditPeriod
+			pause = nextPeriod(auditPeriod)
 			continue
 		}
 		var entries []meta.AuditEntry
@@ -69,7 +69,7 @@ func (n *node) auditLogins(verifier *auth.Verifier) {
 		}
 		// If the metadata does not answer, the node's own log still has them.
 		n.loop.Post(func() { n.core.Feed.Do(meta.NoteLogins{Entries: entries}, func(meta.Result, error) {}) })
-		pause = auditPause
+		pause = time.After(auditPause)
 	}
 }
 

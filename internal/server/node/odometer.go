@@ -59,12 +59,10 @@ func (o *odometer) uptime(l loop.Loop) queuehost.Uptime {
 }
 
 func (o *odometer) run(ctx context.Context) {
-	ticker := time.NewTicker(odometerPeriod)
-	defer ticker.Stop()
 	for ctx.Err() == nil {
 		_ = o.save() // The log reports a disk that is full or failing.
 		select {
-		case <-ticker.C:
+		case <-nextPeriod(odometerPeriod):
 		case <-ctx.Done():
 		}
 	}

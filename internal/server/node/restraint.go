@@ -38,13 +38,13 @@ func (m *restraintMeter) run(ctx context.Context) {
 	defer sleeper.Close()
 	root, total, q := os.DirFS("/"), verdict.Restraint{}, quota{}
 	var throttled time.Duration
-	for i := 0; ctx.Err() == nil; i++ {
-		if i%int(quotaPeriod/verdict.RestraintPeriod) == 0 {
+	for lookAt := time.Now(); ctx.Err() == nil; {
+		if !time.Now().Before(lookAt) {
 			if found := findQuota(root); found != q {
 				q, throttled = found, found.throttled(root)
 			}
+			lookAt = time.Now().Add(quotaPeriod)
 		}
-		total.Stopped += sleeper.Sleep(verdict.RestraintPeriod)
 		if now := q.throttled(root); now > throttled {
 			total.Throttled, throttled = total.Throttled+now-throttled, now
 		}
@@ -52,6 +52,11 @@ func (m *restraintMeter) run(ctx context.Context) {
 			total.Cores = min(total.Cores, q.cores)
 		}
 		m.latest.Store(new(total))
+		periods := 1
+		if q.dir == "" { // Only a stop is news then.
+			periods += int(time.Until(lookAt) / verdict.RestraintPeriod)
+		}
+		total.Stopped += sleeper.Sleep(verdict.RestraintPeriod, periods)
 	}
 }
 

@@ -31,11 +31,9 @@ func (w *watchdog) hung() bool   { return w.missed.Load() > hungAfter }
 
 func (w *watchdog) run(ctx context.Context, l loop.Loop, monitor *health.Monitor) {
 	const subject = "loop"
-	ticker := time.NewTicker(watchdogPeriod)
-	defer ticker.Stop()
 	for {
 		select {
-		case <-ticker.C:
+		case <-nextPeriod(watchdogPeriod):
 		case <-ctx.Done():
 			return
 		}

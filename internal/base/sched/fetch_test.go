@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/loop/virtual"
 )
 
@@ -160,5 +161,43 @@ func TestALargeFetchRisesFromItsFloor(t *testing.T) {
 	f.RunFor(400 * time.Millisecond)
 	if rate := w.rateOver(100 * time.Millisecond); rate < 2*Balanced.floor(Drain).most {
 		t.Errorf("it fetches at %v", rate)
+	}
+}
+
+// The first steps of a drain take every node's level to its least, which is far below what a drain's bytes are given anyway.
+func TestFetchesSpeedUpAsSoonAsClientsRecover(t *testing.T) {
+	f := &fleet{World: virtual.NewWorld(1), tallies: make([]Tally, 40)}
+	for i := range f.tallies {
+		n := newNodeIn(f.World, Balanced)
+		n.Join(member{f, i})
+		w := &work{n: n, piece: Steps(1)}
+		w.Lane = n.AddFetches(unbounded{w})
+		f.moves = append(f.moves, w)
+	}
+	delay := usualDelay
+	loop.Every(f.NewLoop(), 5*time.Millisecond, func() {
+		for _, w := range f.moves {
+			w.n.delay = steady(delay)
+			w.n.Confirmed(delay)
+		}
+	})
+	f.RunFor(6 * time.Second)
+	delay = 10 * usualDelay
+	f.order(Drain, 300)
+	f.RunFor(1500 * time.Millisecond)
+	delay = usualDelay
+	if _, last := f.finish(); last > 1500*time.Millisecond {
+		t.Errorf("the rest took %v", last)
+	}
+}
+
+func TestHousekeepingGivesWayOnANodeThatOnlyLeadsMoves(t *testing.T) {
+	f := newFleet(Balanced, 40, 2500)
+	f.order(Drain, 400)
+	f.RunFor(time.Second)
+	scrub := f.moves[1].n.add(Housekeeping, 100, Steps(1))
+	floor := Balanced.floor(Housekeeping).rate(Steps(100))
+	if rate := scrub.rateOver(2 * time.Second); rate > 1.5*floor || rate < floor/2 {
+		t.Errorf("its rate is %v, and its floor %v", rate, floor)
 	}
 }

@@ -31,6 +31,8 @@ const (
 // compared with the node's own usual one, so the same rule suits fast and slow machines.
 type level struct {
 	rate Cost
+	// least is what the work that waits is given, however low the rate.
+	least Cost
 	// Since the last review so much was used, and more was or was not wanted.
 	used   Cost
 	wanted bool
@@ -47,6 +49,9 @@ type level struct {
 }
 
 func (l *level) reset(t terms) { l.rate = t.start }
+
+// given is the rate that the node really has.
+func (l *level) given() Cost { return max(l.rate, l.least) }
 
 func (l *level) review(t terms, total Delays, elapsed time.Duration) {
 	mean := total.meanSince(l.seen) // It is zero, which is good, if there is nobody to disturb.
@@ -73,6 +78,6 @@ func (l *level) review(t terms, total Delays, elapsed time.Duration) {
 	case mean == 0 && wanted && l.isWatched:
 		l.rate = t.most // It leads no queue that is in use, so only the pool can tell what clients bear.
 	case mean <= expected+margin/2 && wanted:
-		l.rate = min(l.rate*1.25, t.most)
+		l.rate = min(l.given()*1.25, t.most)
 	}
 }

@@ -349,7 +349,7 @@ func (f *flow) claim(backlog Cost, elapsed time.Duration) (c Claim) {
 	if backlog > 0 && f.wanted {
 		c = Claim{1, f.rate, backlog - min(f.credit, 0), f.floors()}
 		if f.lane.isLeveled() { // It states the rate that it really has. The others then keep in step with a node that its own clients hold back.
-			c.Rate = max(min(c.Rate, f.share.scheduler.level.rate), c.Floor)
+			c.Rate = max(min(c.Rate, f.share.scheduler.level.given()), c.Floor)
 		}
 	} else { // A rate that is not used has not been shown to be harmless.
 		f.rate = min(f.rate, max(2*f.used/Cost(elapsed.Seconds()), f.terms().start))

@@ -117,3 +117,11 @@ func TestAUserMayHaveColons(t *testing.T) {
 		}
 	}
 }
+
+func TestAPublishKeepsItsDUP(t *testing.T) {
+	for _, first := range []byte{0x34, 0x34 | DupBit} {
+		if p, err := Parse([]byte{first, 5, 0, 1, 't', 0, 1}, false); err != nil || p.QoS != 2 || p.IsDup != (first&DupBit != 0) {
+			t.Errorf("%#x: %+v, %v", first, p, err)
+		}
+	}
+}

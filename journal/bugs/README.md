@@ -4,17 +4,16 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | open | |
 |---|---|
+| [stalled-devices-hold-up-a-sound-one](stalled-devices-hold-up-a-sound-one.md) | Devices that stall in their retained messages hold up another's large retained message |
 | [removed-node-of-an-old-release-keeps-its-messages](removed-node-of-an-old-release-keeps-its-messages.md) | A removed node that returns with an older release never erases its messages |
 | [keys-lose-their-order-or-their-one-holder](keys-lose-their-order-or-their-one-holder.md) | A key can have two holders or lose its order, and a short cut repeats acked messages |
 | [good-jobs-reach-the-quarantine](good-jobs-reach-the-quarantine.md) | Good jobs can reach the quarantine |
 | [mqtt-repeats-after-a-failure](mqtt-repeats-after-a-failure.md) | After the failure of a node, an MQTT publish with QoS 2 comes twice, and a will can follow a DISCONNECT or come again |
 | [publish-follows-its-will](publish-follows-its-will.md) | A device's publish to another topic can follow its will, if its node is cut off |
-| [stalled-devices-hold-up-a-sound-one](stalled-devices-hold-up-a-sound-one.md) | Devices that stall in their retained messages hold up another's large retained message |
 | [access-outlasts-its-removal](access-outlasts-its-removal.md) | Access outlasts its removal |
 | [reports-that-mislead](reports-that-mislead.md) | The age of the oldest message is too low after a salvage |
 | [forgotten-bindings-drop-publishes](forgotten-bindings-drop-publishes.md) | After a recovery of the metadata, some publishes for forgotten bindings are confirmed and dropped |
 | [delete-on-full-disks-drops-letters](delete-on-full-disks-drops-letters.md) | A plain delete drops the `at-least-once` letters that have filled the disks |
-| [stalled-devices-hold-up-a-sound-one](stalled-devices-hold-up-a-sound-one.md) | Devices that stall in their retained messages hold up all messages of a sound one |
 | [lagging-follower-cannot-catch-up-on-full-disks](lagging-follower-cannot-catch-up-on-full-disks.md) | A follower that lagged while all disks filled up may have no room to catch up |
 | [limits-are-passed](limits-are-passed.md) | `reject-publish` and `max-stored-bytes` can be passed |
 | [snapshots-of-most-disks-lose-messages](snapshots-of-most-disks-lose-messages.md) | If most machines go back to one snapshot, what was confirmed since is lost |

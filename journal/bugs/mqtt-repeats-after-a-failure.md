@@ -22,6 +22,7 @@ A publish with one of them counts as a repeat if it has DUP and the same topic a
 
 The leader keeps them only in memory. To lose them repeats a message, while a stale one could drop a new message. So only the holder of a client ID can leave any, and every claim clears them.
 De-duplication cannot stand in for this, since clients use an identifier again at once.
+On three real nodes, a client closed 0 to 7 ms after each of eight publishes, and sent it again at the next node. All eight came twice before, and once now.
 
 A DISCONNECT now counts even if the node has begun to close the connection. No test covers that.
 

@@ -357,7 +357,11 @@ func killedMoverLosesNothing(t *testing.T, from side) {
 	m := startMover(t, from, to, "--follow", riskLast)
 	awaitTaken(t, old)
 	must(t, m.Process.Kill())
-	old.expect("spent", "worn")
+	eventually(t, "the source has it, in either queue", func() bool { // Drover charges no attempt for a delivery that it has yet to write.
+		own, _ := old.inspect("q")
+		spent, _ := old.inspect("spent")
+		return own.Consumers == 0 && own.Messages+spent.Messages == 1
+	})
 }
 
 func TestAKilledMoverLosesNoLastAttempt(t *testing.T) {

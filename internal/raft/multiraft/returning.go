@@ -85,7 +85,7 @@ func (s *Shelf) putsOff(e envelope) bool {
 	case f == nil || r.leader == e.node || !s.hasJustReturned(f):
 		return false
 	case r.lead == nil && r.leader == 0:
-		return s.electsWithout(f)
+		return e.kind == kindQuestion && s.electsWithout(f) // Anything else may come from a queue that goes on without this node.
 	case r.lead == nil:
 		r.Poke() // The leader answers if some seats have left.
 		return true
@@ -130,7 +130,7 @@ func (s *Shelf) reviewSeatless() {
 		return isRemoved
 	})
 	isDue := func(m member.Member) bool {
-		return j.isDue(m.Node) && !slices.ContainsFunc(s.seatless, func(o member.Member) bool { return o.Node == m.Node })
+		return j.Silent(m.Node) && r.inReach(m.Node) && !slices.ContainsFunc(s.seatless, func(o member.Member) bool { return o.Node == m.Node })
 	}
 	if len(s.seatless) > 0 && !slices.ContainsFunc(members, isDue) {
 		s.Dissolve()

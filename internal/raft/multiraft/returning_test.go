@@ -223,3 +223,62 @@ func TestAQuestionThatASeatHasPutOffIsAnsweredWhenItWakes(t *testing.T) {
 		h.await("its answer", 50*time.Millisecond, func() bool { return !b.group().rejoin.Silent(c.id()) })
 	})
 }
+
+// The shelf has no leader, and slow links keep its campaigns far apart. The queue has woken on the others, and goes on there.
+func TestAShelfWithoutALeaderDoesNotIgnoreTheLeaderOfASeat(t *testing.T) {
+	eachReturn(t, func(t *testing.T, seed uint64) {
+		h := newShelvedHerd(t, seed, 3, 3)
+		a, c := h.nodes[0], h.nodes[2]
+		h.cut[c.addr] = true
+		h.RunFor(3 * time.Second)
+		for _, id := range h.groups {
+			h.must(a.Wake(id).Propose([]byte("more")))
+		}
+		h.RunFor(time.Second)
+		shelf, _ := c.shelves.Seat(testGroup)
+		shelf.replica.raft().ForgetLeader()
+		shelf.replica.process()
+		clear(h.cut)
+		h.await("it is back", 3*time.Second, func() bool { return a.mesh.Alive(c.id()) && c.mesh.Alive(a.id()) })
+		h.awaitCaughtUp(250 * time.Millisecond)
+	})
+}
+
+// Each offer that it drops would put off the next.
+func TestAShelfIsOfferedSoonAfterALateRegistration(t *testing.T) {
+	eachReturn(t, func(t *testing.T, seed uint64) {
+		h := newHerd(t, seed, 3, 3)
+		b := h.nodes[1]
+		old := b.disk.Clone()
+		h.shelve(h.nodes[0])
+		h.run(time.Second)
+		h.returnOn(b, old, time.Second)
+		h.await("its registration", time.Second, b.evidence.Confirmed)
+		b.evidence.confirmed = false
+		h.RunFor(8*time.Second + time.Duration(seed)*300*time.Millisecond)
+		b.loop.Post(b.evidence.Confirm)
+		h.awaitCaughtUp(1500 * time.Millisecond)
+	})
+}
+
+// Raft ignores an append that begins before the follower's commit index, and with it the later entries that it brings.
+func TestAFollowerBehindASlowLinkGetsTheLastEntries(t *testing.T) {
+	seeds(t, 3, func(c *testCluster) {
+		l, slow, usual := c.leader(), c.nodes[2], c.net.Delay
+		c.net.Delay = func(from, to string) time.Duration {
+			if from == slow.addr || to == slow.addr {
+				return time.Duration(100+c.Rand().IntN(400)) * time.Millisecond
+			}
+			return usual(from, to)
+		}
+		for range 5 {
+			l.group().raft().ReportUnreachable(slow.group().ID())
+			l.group().wakeLeader()
+			for range 3 {
+				c.commit(1, 10)
+				c.RunFor(time.Duration(c.Rand().IntN(300)) * time.Millisecond)
+			}
+			c.await("it applies all entries", 4*time.Second, func() bool { return slow.group().applied == l.group().applied })
+		}
+	})
+}

@@ -59,6 +59,11 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [deposed-leader-says-nothing](deposed-leader-says-nothing.md) | A failure in mid-move stalled a queue for a second longer than its election |
+| [offer-to-a-copy-in-doubt-waits](offer-to-a-copy-in-doubt-waits.md) | A few queues took 20 s longer to converge after an old disk or a power cut |
+| [old-disk-freezes-its-node](old-disk-freezes-its-node.md) | A dense node on an old disk froze for seconds |
+| [report-of-a-passing-state-stays](report-of-a-passing-state-stays.md) | A drain waited for queues that had long settled |
+| [slow-follower-misses-the-last-commit](slow-follower-misses-the-last-commit.md) | Idle followers stayed an entry behind for half a minute |
 | [http-publish-without-a-payload](http-publish-without-a-payload.md) | A publish over HTTP without `payload` stores an empty message |
 | [console-leaves-out-four-things](console-leaves-out-four-things.md) | The console leaves out bytes, a client's name, clients on a drained node, and the end of a purge |
 | [needless-refusals](needless-refusals.md) | Slow metadata can refuse what should pass |

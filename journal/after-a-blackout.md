@@ -60,6 +60,9 @@ The second column has the first, third and fourth change, and an earlier checkpo
 
 After a plain kill of four nodes with 54,000 copies and a consumer on every one of 72,000 queues, the p99 was 55 to 90 ms after 2.5 s, and last over 50 ms after 6 to 7 s. The old code was not run beside that.
 
+The hardest case is a cluster whose queues are awake, since each then needs an election of its own. With 3,000 messages a second spread evenly over 48,000 such queues on four nodes, and all the changes,
+the p99 was under 1 s after 1.25 s, 301 to 350 ms after 2.5 s, and last over 50 ms after 6.3 s, in two runs. In a third the host withheld 202 s of CPU, and those times were 6.2 and 11 s.
+
 **So the target is missed, narrowly here and by more at full size.** Confirms take tens of milliseconds after 2 s, but are usual only once the consumers are back.
 
 A drain that began 3 s after the start took 6.8 s, in one run on eight shared cores (`dense-blackout-and-drain.yaml`). Its moves began at once, and shared full loops with the consumers that returned. No timer was waited for.
@@ -69,6 +72,7 @@ A drain that began 3 s after the start took 6.8 s, in one run on eight shared co
 | option | verdict |
 |---|---|
 | Only look queues up while their channel's consumes get on, and let clients' wakes count against the pace of fences ([patch](after-a-blackout-lookahead.patch)) | It saves an entry for each consumer on paper. In three pairs of runs the p99 after 2.5 s was 120 to 291 ms against 55 to 90. The scene had shifted too, since more queues were awake when the nodes were killed. With no gain to show, it was dropped. The patch's test of the fences is unfinished. |
+| While clients wait for starts, start only 32 idle copies at a time, until each has its leader ([patch](after-a-blackout-starter.patch)) | In the hardest case the p99 after 2.5 s fell to between 193 and 250 ms, but after 4.5 s it was 120 to 175 ms against 47 to 87, and the cluster converged 1 to 2 s later. A publish to a copy that has not started pays for its election, so to finish soon matters as much as to be gentle. |
 | Pace consumes by the loop's lag | Not built. Publishers would gain 40 ms for a few seconds, and deliveries would lose seconds. |
 | Start a voter's further cells while its first loads the metadata | Not built. They are ready 0.4 s after it, and the election and the registrations take that long. |
 | Let a voter answer questions before it has decoded its state | Not built. The quickest voter would then count, and not the slowest: 0.25 s at full size, now that the load is short. |

@@ -70,7 +70,14 @@ func (before earmarks) handedDown(s survey, leaving []ident.Group) earmarks {
 		return before
 	}
 	isLeaving, heirs := setOf(leaving), map[ident.Group][]meta.Earmark{}
+	isSplit := map[ident.Group]bool{}
+	for _, id := range leaving {
+		isSplit[s.views.records.Get(id).Shared.Group] = true
+	}
 	for _, g := range s.groups() {
+		if !isSplit[g.record.Group] {
+			continue
+		}
 		for _, part := range g.parts {
 			for id, d := range part.demands {
 				if isLeaving[id] {

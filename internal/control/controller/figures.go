@@ -71,5 +71,7 @@ func (form figuresForm) demand(b []byte) demand {
 	if form == atRest {
 		return demand{bytes: wire.NewReader(b).Int()}
 	}
-	return form.read(b).demand
+	var f figures
+	form.readCounts(&f, b)
+	return f.demand
 }

@@ -47,15 +47,16 @@ func (f frozenViews) trackedQueues() iter.Seq2[ident.Group, *view] {
 
 // alike is some queues of which the same is known: a class, or a single queue that has a track.
 type alike struct {
-	// view has the sum of their demands.
 	*view
+	// demand is the sum of theirs. It hides that of the view, which a class lacks.
+	demand
 	queues  int
 	group   *frozenGroup // nil for a single queue
 	class   int32
 	records *meta.Records
 }
 
-func single(v *view) alike { return alike{view: v, queues: 1} }
+func single(v *view) alike { return alike{view: v, demand: v.demand, queues: 1} }
 
 // allAlike covers every queue. It costs what the tracks and the classes do, however many rows there are.
 func (f frozenViews) allAlike(yield func(alike) bool) {
@@ -75,13 +76,8 @@ func (f frozenViews) allAlike(yield func(alike) bool) {
 
 func (g *frozenGroup) allAlike(records *meta.Records) iter.Seq[alike] {
 	return func(yield func(alike) bool) {
-		for i, c := range g.classes {
-			if c.queues == 0 {
-				continue
-			}
-			sum := *c.view
-			sum.demand = c.demand
-			if !yield(alike{&sum, c.queues, g, int32(i), records}) {
+		for i := range g.classes {
+			if c := &g.classes[i]; c.queues > 0 && !yield(alike{c.view, c.demand, c.queues, g, int32(i), records}) {
 				return
 			}
 		}
@@ -104,7 +100,7 @@ func (a alike) demands(yield func(ident.Group, demand) bool) {
 		return
 	}
 	for id, r := range a.rows {
-		if !yield(id, figuresOfRow(r, a.view).demand) {
+		if !yield(id, r.Value.form.demand(r.Bytes)) {
 			return
 		}
 	}

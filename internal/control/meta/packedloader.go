@@ -2,6 +2,7 @@ package meta
 
 import (
 	"bytes"
+	"sync"
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/wire"
@@ -12,11 +13,11 @@ import (
 type packedLoader struct {
 	*unpacker
 	state     *State
-	names     nameBatch
 	sources   []bindingSource // for each exchange of the head
 	unindexed []unindexedBinding
-	// areRecordsIndexed says, once they are, whether they were sound. No binding needs those indexes.
-	areRecordsIndexed chan bool
+	// indexing has the goroutines that index the members by name and by group, while the bindings are read. No binding needs those indexes.
+	indexing     sync.WaitGroup
+	hasAllGroups bool
 }
 
 type bindingSource struct {
@@ -53,7 +54,7 @@ func (p *packedLoader) readPiece(piece []byte, read func()) (isSound bool) {
 // readRecords takes a count and so many records.
 func (p *packedLoader) readRecords() {
 	s := p.state
-	p.readSomeRecords(func(id ident.Group, name []byte, profile *sharedProfile) {
+	p.readSomeRecords(func(id ident.Group, profile *sharedProfile) {
 		if profile.vhost == nil {
 			profile.vhost = s.VHosts.vhosts[profile.VHost]
 		}
@@ -61,7 +62,6 @@ func (p *packedLoader) readRecords() {
 			p.Fail()
 			return
 		}
-		p.names.add(profile.VHost, name, id)
 		profile.vhost.queues.Add(id)
 	}, func(q *Queue) { loader{s}.restoreRecord(p.Reader, q) })
 }
@@ -71,12 +71,8 @@ func (p *packedLoader) endRecords() {
 	if p.countMembers(); p.Err() != nil {
 		return
 	}
-	p.areRecordsIndexed = make(chan bool, 1)
-	go func() {
-		s.Queues.names.addAll(&s.Queues.records, &p.names)
-		p.names = nameBatch{}
-		p.areRecordsIndexed <- s.Queues.restoreMembers(p.placingList)
-	}()
+	p.indexing.Go(func() { s.Queues.restoreNames(p.unpacker) })
+	p.indexing.Go(func() { p.hasAllGroups = s.Queues.restoreMembers(p.unpacker) })
 	for _, profile := range p.profileList {
 		s.VHosts.weighQueues(&profile.Queue, profile.members)
 		s.VHosts.weigh(profile.vhost, weightOfNames(profile.nameBytes), +1)
@@ -86,7 +82,8 @@ func (p *packedLoader) endRecords() {
 
 // finish follows the last binding.
 func (p *packedLoader) finish() error {
-	if p.indexBindings(); p.Err() == nil && !<-p.areRecordsIndexed {
+	p.indexBindings()
+	if p.indexing.Wait(); !p.hasAllGroups {
 		p.Fail()
 	}
 	return p.Err()

@@ -256,19 +256,32 @@ func (t *QueueTable) restoreGroups(records []*Queue) bool {
 func (t *QueueTable) ClosedQueues() []*Queue { return t.closed.Values() }
 
 // restoreMembers adds records to their groups. It reports whether all of those exist, and none has the ID of a queue.
-func (t *QueueTable) restoreMembers(placings []*sharedPlacing) bool {
-	for _, p := range placings {
-		g := t.groups[p.shared.Group]
-		if g == nil {
+func (t *QueueTable) restoreMembers(u *unpacker) bool {
+	groups, sizes := make([]*PlacementGroup, len(u.placingList)), map[*PlacementGroup]int{}
+	for i, p := range u.placingList {
+		if groups[i] = t.groups[p.shared.Group]; groups[i] == nil {
 			return false
 		}
-		for _, m := range p.members {
-			if g.members.Put(m.id, slot{m.profile, p.key}, nil); g.Len() == 1 {
-				g.members.Expect(len(p.members))
-			}
+		sizes[groups[i]] += p.members
+		t.countHolders(groups[i].Record, p.members)
+	}
+	for _, m := range u.members {
+		g := groups[m.placing]
+		g.checksum += u.hashOf(m)
+		if g.members.Put(m.id, slot{u.profileList[m.profile].key, u.placingList[m.placing].key}, nil); g.Len() == 1 {
+			g.members.Expect(sizes[g])
 		}
-		g.checksum += p.checksum
-		t.countHolders(g.Record, len(p.members))
 	}
 	return !slices.ContainsFunc(sortedKeys(t.groups), t.records.Has)
+}
+
+// restoreNames adds them to the index of names.
+func (t *QueueTable) restoreNames(u *unpacker) {
+	var names nameBatch
+	at := t.records.slots.Cursor()
+	for _, m := range u.members {
+		item, _ := at.Get(m.id)
+		names.add(u.profileList[m.profile].VHost, item.Bytes, m.id)
+	}
+	t.names.addAll(&t.records, &names)
 }

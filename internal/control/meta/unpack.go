@@ -29,6 +29,9 @@ type unpacker struct {
 	lastProfile      profileParts
 	lastShared       *sharedProfile
 
+	// members are all that have been read, in order.
+	members []unpackedMember
+
 	// These are for terse lists. The last name and key are in buffers of their own.
 	isTerse           bool
 	numberedPlacings  []*sharedPlacing
@@ -48,24 +51,34 @@ type arguments struct {
 // sharedProfile is a profile with its arguments. It counts the members that have it, and the bytes of their names.
 type sharedProfile struct {
 	Queue
-	key       poolKey // zero until a member has it
-	members   int
+	pooled
 	nameBytes int64
 	isPlain   bool
 	vhost     *vhost // for Restore
 }
 
-// sharedPlacing lists the members that have it, and sums their part of their group's checksum.
 type sharedPlacing struct {
+	pooled
 	placing
-	key      poolKey // zero until a member has it
-	members  []sharer
-	checksum uint64
 }
 
-type sharer struct {
-	id      ident.Group
-	profile poolKey
+// pooled is zero until a member has the part.
+type pooled struct {
+	key     poolKey
+	number  uint32 // in its list
+	members int
+}
+
+// unpackedMember has the numbers of its parts, and no pointers.
+type unpackedMember struct {
+	id               ident.Group
+	profile, placing uint32
+}
+
+// hashOf returns what a member adds to its group's checksum.
+func (u *unpacker) hashOf(m unpackedMember) uint64 {
+	p := u.placingList[m.placing]
+	return memberHash(m.id, p.revision-p.shared.Revision, p.generation-p.shared.Generation, &u.profileList[m.profile].Queue)
 }
 
 func newUnpacker(r *wire.Reader, into *Records) *unpacker {
@@ -91,16 +104,19 @@ func follow[T any](r *wire.Reader, known *[]T, decode func(*wire.Reader) T) (val
 
 // readRecords adds each plain member of a placement group to the records, and passes it to member.
 // It passes any other record to other, which must add it.
-func (u *unpacker) readRecords(member func(id ident.Group, name []byte, profile *sharedProfile), other func(*Queue)) {
+func (u *unpacker) readRecords(member func(ident.Group, *sharedProfile), other func(*Queue)) {
 	u.readSomeRecords(member, other)
 	u.countMembers()
 }
 
 // readSomeRecords is readRecords for a list that may go on. countMembers must follow the last of it.
-func (u *unpacker) readSomeRecords(member func(id ident.Group, name []byte, profile *sharedProfile), other func(*Queue)) {
+func (u *unpacker) readSomeRecords(member func(ident.Group, *sharedProfile), other func(*Queue)) {
 	n := u.Count()
 	if u.isTerse = n == terseMark && u.Len() > 0; u.isTerse {
 		n = u.Count()
+	}
+	if len(u.members)+n > cap(u.members) {
+		u.members = slices.Grow(u.members, max(n, len(u.members)))
 	}
 	for ; n > 0; n-- {
 		id := u.lastID + ident.Group(u.Uint())
@@ -122,7 +138,7 @@ func (u *unpacker) readSomeRecords(member func(id ident.Group, name []byte, prof
 			continue
 		}
 		u.records.slots.Put(id, u.share(id, profile, placing, len(name)), name)
-		member(id, name, profile)
+		member(id, profile)
 	}
 }
 
@@ -149,20 +165,23 @@ func (u *unpacker) countMembers() {
 		u.records.profiles.addUsers(p.key, p.members-1)
 	}
 	for _, p := range u.placingList {
-		u.records.placings.addUsers(p.key, len(p.members)-1)
+		u.records.placings.addUsers(p.key, p.members-1)
 	}
 }
 
 // share counts one more member with two parts. The pools hear of the first at once, and of the others at the end.
 func (u *unpacker) share(id ident.Group, profile *sharedProfile, placing *sharedPlacing, nameBytes int) slot {
 	if profile.key == 0 {
-		profile.key, u.profileList = u.records.profiles.acquire(appendPooledProfile(nil, &profile.Queue), 1), append(u.profileList, profile)
+		profile.key, profile.number = u.records.profiles.acquire(appendPooledProfile(nil, &profile.Queue), 1), uint32(len(u.profileList))
+		u.profileList = append(u.profileList, profile)
 	}
 	if placing.key == 0 {
-		placing.key, u.placingList = u.records.placings.acquire(placing.appendPooled(nil), 1), append(u.placingList, placing)
+		var scratch [256]byte
+		placing.key, placing.number = u.records.placings.acquire(placing.appendPooled(scratch[:0]), 1), uint32(len(u.placingList))
+		u.placingList = append(u.placingList, placing)
 	}
-	profile.members, profile.nameBytes, placing.members = profile.members+1, profile.nameBytes+int64(nameBytes), append(placing.members, sharer{id, profile.key})
-	placing.checksum += memberHash(id, placing.revision-placing.shared.Revision, placing.generation-placing.shared.Generation, &profile.Queue)
+	profile.members, profile.nameBytes, placing.members = profile.members+1, profile.nameBytes+int64(nameBytes), placing.members+1
+	u.members = append(u.members, unpackedMember{id, profile.number, placing.number})
 	return slot{profile.key, placing.key}
 }
 
@@ -319,7 +338,7 @@ func (u *unpacker) key(destination []byte) []byte {
 // unpack returns the records, the metadata's own first, and the bindings from some exchanges.
 func unpack(r *wire.Reader, exchanges []Exchange) (records []*Queue, bindings []Binding) {
 	u := newUnpacker(r, new(Records))
-	u.readRecords(func(ident.Group, []byte, *sharedProfile) {}, u.records.Put)
+	u.readRecords(func(ident.Group, *sharedProfile) {}, u.records.Put)
 	u.readBindings(len(exchanges), func(source int, b *storedBinding) {
 		bindings = append(bindings, b.decode(Name{exchanges[source].VHost, exchanges[source].Name}))
 	})
@@ -344,9 +363,9 @@ func (d *Definitions) Unpack() error {
 func UnpackMembers(packed []byte) (*Members, error) {
 	m := new(Members)
 	u := newUnpacker(wire.NewReader(packed), &m.Records)
-	u.readRecords(func(ident.Group, []byte, *sharedProfile) {}, m.Put)
-	for _, p := range u.placingList {
-		m.checksum += p.checksum
+	u.readRecords(func(ident.Group, *sharedProfile) {}, m.Put)
+	for _, member := range u.members {
+		m.checksum += u.hashOf(member)
 	}
 	u.readBindings(0, nil)
 	return m, u.Err()

@@ -53,7 +53,7 @@ These are single runs on three cores of a busy machine, so only the memory means
 
 ## What is left
 
-- **The move of a million queues was not timed.** Its stages now overlap, so it should take about as long as decoding, which was 2 s of the 6. The indexes of names and bindings are still built after the last of their parts.
+- **The move of a million queues was [timed only later](the-metadata-in-a-drain.md).** Its stages now overlap, so it should take about as long as decoding, which was 2 s of the 6. The indexes of names and bindings are still built after the last of their parts.
 - **A transfer starts over** if either end restarts or the leader changes. Parts on the receiver's disk would be of no use without the sender's frozen state.
 - **A returning voter holds two states** until the new one is whole.
 - **The head is still one buffer,** though it is cut into parts. It has the nodes, vhosts, exchanges, policies and the audit list.

@@ -67,6 +67,8 @@ That machine has no core to spare, and its host withheld 0.4% of the CPU in the 
 
 ## What stands in the way
 
+The first two have [since been worked on](the-metadata-in-a-drain.md).
+
 - **The metadata's own copy.** That is the "one move with 65 MiB" that ended the earlier runs, which we had taken for a busy queue. Five voters are in six racks, so most racks have one.
   With a million queues it took 6 s: about 1 to encode, 1.5 to send, 2 to decode, 0.8 to install and 0.7 to catch up. The first and third are from profiles, and the others are inferred. While it installed, the new voter looked dead.
   The roofline is 0.4 s, for 68 MB at 200 MB/s and a sync. The next things to try are a snapshot in parts, so that the stages overlap, and a dictionary of placements, which we estimate to be half of its bytes. Either is a new format.

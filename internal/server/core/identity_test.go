@@ -389,7 +389,7 @@ func TestACopyThatKeepsAskingInMidStepLetsARecoveryThrough(t *testing.T) {
 			t.Errorf("the term rose in only %d seeds", staged.Load())
 		}
 	})
-	eachSeed(t, 10, func(r *rig) {
+	eachOfSeeds(t, 40, 10, func(r *rig) {
 		voters, _ := r.keepQueuesOff()
 		via := voters[0]
 		q := r.declare(via, "q")

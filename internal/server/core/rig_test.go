@@ -47,7 +47,11 @@ type machine struct {
 }
 
 func eachSeed(t *testing.T, size int, test func(*rig), flags ...func(*Config)) {
-	for seed := range uint64(12) {
+	eachOfSeeds(t, 12, size, test, flags...)
+}
+
+func eachOfSeeds(t *testing.T, seeds uint64, size int, test func(*rig), flags ...func(*Config)) {
+	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			test(newRig(t, seed, size, flags...))

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,8 +11,8 @@ import (
 
 // The group has moved while one copy was away. The node that left answers first, and the others would explain its erasure.
 func TestANodeThatHasLeftIsNotBlamedWhileOtherAnswersAreDue(t *testing.T) {
-	unheardSeeds := 0
-	seeds(t, 4, func(c *testCluster) {
+	dueSeeds := 0
+	scene := func(c *testCluster) {
 		l, restarts, leaves, joins := c.leader(), c.nodes[1], c.nodes[2], c.nodes[3]
 		successor := c.addLearner(joins)
 		c.RunFor(time.Second)
@@ -36,14 +37,18 @@ func TestANodeThatHasLeftIsNotBlamedWhileOtherAnswersAreDue(t *testing.T) {
 		// If they paused before it first heard them, it cannot tell them from nodes that are away.
 		if areDue := restarts.mesh.Heard(l.id()) || restarts.mesh.Heard(joins.id()); restarts.awaits(leaves) == areDue {
 			c.Fatalf("it waits for %v, and answers are due: %v", restarts.group().Awaited(), areDue)
-		} else if !areDue {
-			unheardSeeds++
+		} else if areDue {
+			dueSeeds++
 		}
 		l.loop.Resume()
 		joins.loop.Resume()
 		c.agree(l, restarts, joins)
-	})
-	if unheardSeeds > 1 {
-		t.Errorf("the scene is not set: in %d seeds no answer was due", unheardSeeds)
+	}
+	const dueSeedsMin = 20
+	for seed := uint64(0); dueSeeds < dueSeedsMin; seed++ {
+		if seed == 3*dueSeedsMin {
+			t.Fatalf("the scene is not set: an answer was due in only %d seeds", dueSeeds)
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { scene(newCluster(t, seed, 4)) })
 	}
 }

@@ -63,6 +63,20 @@ After a plain kill of four nodes with 54,000 copies and a consumer on every one 
 The hardest case is a cluster whose queues are awake, since each then needs an election of its own. With 3,000 messages a second spread evenly over 48,000 such queues on four nodes, and all the changes,
 the p99 was under 1 s after 1.25 s, 301 to 350 ms after 2.5 s, and last over 50 ms after 6.3 s, in two runs. In a third the host withheld 202 s of CPU, and those times were 6.2 and 11 s.
 
+On 56 machines, one run each, on other hosts, and with the metadata's changes too:
+
+| | before | after |
+|---|---|---|
+| the metadata has a leader | 5.3 s | 2.8 s |
+| publishes are taken | 6 s | 3 s |
+| the median confirm is under 200 ms | 16 s | 10 s |
+| a request to the metadata, as the median node's mean over the first 7 s of service | 1,500 ms | 256 ms |
+| handovers on the median node in those 7 s | 4,166 | 1,268 |
+| the p99 is usual | 28 s | **not within 30 s** |
+
+In the second run one host withheld half of its machine's CPU, before the blackout and after it. That machine led 18,000 queues, ran with turns of 100 to 400 ms, and fell further behind with the publishes that its clients had kept.
+It was called sick 16 s after the start, and had handed over by 27 s. The p99 over all clients had been 8 to 9 s before the blackout too, though 0.5 s on the median client machine, against 5 to 9 s afterwards. No run separates that host from the changes.
+
 **So the target is missed, narrowly here and by more at full size.** Confirms take tens of milliseconds after 2 s, but are usual only once the consumers are back.
 
 A drain that began 3 s after the start took 6.8 s, in one run on eight shared cores (`dense-blackout-and-drain.yaml`). Its moves began at once, and shared full loops with the consumers that returned. No timer was waited for.

@@ -63,7 +63,7 @@ Nine nodes and the lab shared eight cores of a busy machine, so trust only large
 
 The check's 45 s were not reproduced: the one run before the changes had the freeze, and no long tail.
 
-In one run of the other scenario, a rack's power cut, the death of the metadata's leader and a cut each ended after about 8 s, and an empty disk after 4.8. The log had the moves done after 3 to 4.5 s; leaders were passing when the lab then looked.
+In one run of the other scenario, a rack's power cut, the death of the metadata's leader and a cut each ended after about 8 s, and an empty disk after 4.8. The log had the moves done after 3 to 4.5 s; leaders were probably passing when the lab then looked.
 A leaver's old disk read 12.2 s, of which the lab rested for about ten after asking a node that did not yet listen. It no longer does, and that run was not repeated.
 In simulated time, 20 seeds of each of the nine faults converged within 3.2 s, and the slowest confirm took 1.24 s.
 

@@ -60,6 +60,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [a window for moves](a-window-for-moves.md) | why a rate of moves beat the clients' door, and why one window for the worst node failed at full size |
 | [a window for moves](a-window-for-moves.md) | why a rate of moves beat the clients' door, and why the window follows the worst node and not one's own |
 | [the metadata in a drain](the-metadata-in-a-drain.md) | its own copy in a quarter of the bytes; a plan in three entries; members packed off the loop; what a seat and a new leader still cost |
+| [waits in a move](waits-in-a-move.md) | the round trips and timers between a plan and a leaver's last copy; what ends a rack's drain at full size |
 | [the end of a drain](the-end-of-a-drain.md) | a trace at full size: the metadata's leader was the limit, and not the pace; shelves report less; the metadata's own move |
 | [where the time goes](where-the-time-goes.md) | the main job at full size: its limit, its phases and its tail |
 | [baseline](baseline.md) | the first whole version, and its figures |

@@ -46,7 +46,7 @@ That took a node from about five collections in 45 s to one or two in 72 s. Its 
 **The aim of a p99 under 2 s is not met in every run.** It was 0.8 and 2.8 s with both leavers alive, and 2.4 to 3.3 s with a dead one, where v0.7.0 had 10 to 28. The worst seconds are the first nine, in which every node takes in the plan at a pace that the window does not set.
 The same load without any drain had a p99 between 0.4 and 4.1 s within a minute, beside three busy loops, so a calmer machine is needed to go further.
 
-## What it costs a sound drain
+## What it seemed to cost a sound drain
 
 The window is open until the lag passes 50 ms, or 25 ms before the first move, so a cluster that keeps up never meets it. After one hiccup it is halved, and is as wide as before within about 0.3 s.
 Where confirms are slow for distance or disks, moves still start faster. Only their least rate no longer grows with that.
@@ -58,3 +58,23 @@ One host withheld a quarter of its node's CPU, and the last 9 s went to moves wh
 
 Three things were wrong: the lag was judged against a constant, slow links counted as a lack of CPU, and one node's lag held back every move.
 [The present design](../docs/internals/scheduler.md#a-window-for-moves) lets each node judge itself against its own usual lag, and tell the nodes that lead its moves. [Some tests changed](test-changes/windows-for-v0.8.0.md) with it.
+
+| | one window | a window for each node |
+|---|---|---|
+| 28 simulated machines of five cells, round trips of 40 ms, three frozen | 5.1 s | 3.5 s |
+| the same, once a leader without clients starts by its queues' commits | | 2.6 s |
+| 56 real machines: until most leaders had taken their last step | 8 to 17 s | 3.3 to 4.2 s |
+| the starved core: p99 in the drain, s | 0.9, 1.1, 1.3, 1.5, 1.5, 2.4, 3.7, 7.4 | 1.0, 1.4, 1.5, 1.9, 1.9, 2.0, 2.1, 2.1 |
+| its drain, s | 42 to 58, and four times over 62 | 28 to 52 |
+
+The real runs were one each, on different hosts, and the second also had work on the metadata and round trips of half the length.
+The starved scene ran eight times at once for each build, on a machine of 32 cores. The later build also has [the other changes of pace](waits-in-a-move.md). The host withheld 24 s of CPU from the first series and 0.5 s from the second.
+So **the p99 is not shown to be better, and its median is worse.** It is above 2 s in two runs of eight. On a crowded host, four more runs of the first forms gave 1.3 to 6.1 s, and three of one window gave 0.8 to 7.0.
+
+- **To name the laggards through the pool** would have needed no new message. But its period is half a second at full size, and it passes through the busiest node.
+- **A link's own round trip** would have needed none either. But it cannot show whether the peer serves clients, and in the starved scene the links showed a third of the busiest loop's lag.
+- **The first form learnt the usual lag only after 5 s without any move,** and took a sick node's for zero. A large cluster always has some move, so a starved node would have been judged against zero.
+- **To pace the intake of the plan would gain little.** In profiles of the starved scene, the feed and the steward together took about a tenth of a node's time in the first 10 s. The busiest node got 0.15 of a core before the drain and in it, and its profile was flat.
+
+**What is left.** A cluster that is calm in the seconds before a drain has no windows at first. Its leaders then had 40 to 80 steps in flight each before the first cut, which is the worst stretch of such a run.
+A lower bound for "short of CPU" than 10 ms is the next thing to try. It was not, for want of a quiet machine.

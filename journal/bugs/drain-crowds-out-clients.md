@@ -14,7 +14,7 @@ The door held clients back because loops lagged, and moves took the CPU that thi
 
 The moves in flight have a window for each node that serves clients and has little to spare. At first there was one, which followed the worst node. Silence counts as harm, and slow confirms raise no least rate. [The design](../a-window-for-moves.md) has the options and the figures.
 
-The p99 is now 0.8 to 3.3 s, which is listed with [the other stalls under overload](single-queues-stall-under-overload.md).
+The p99 is now 1.0 to 2.1 s on a quiet machine, and has been 6 s on a disturbed one, which is listed with [the other stalls under overload](single-queues-stall-under-overload.md).
 
 ## Test
 

@@ -59,6 +59,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 | fixed | |
 |---|---|
+| [deferred-waiver-is-not-audited](deferred-waiver-is-not-audited.md) | A deferred `proceed-without` takes effect without a record in the audit |
 | [deposed-leader-says-nothing](deposed-leader-says-nothing.md) | A failure in mid-move stalled a queue for a second longer than its election |
 | [offer-to-a-copy-in-doubt-waits](offer-to-a-copy-in-doubt-waits.md) | A few queues took 20 s longer to converge after an old disk or a power cut |
 | [old-disk-freezes-its-node](old-disk-freezes-its-node.md) | A dense node on an old disk froze for seconds |

@@ -157,11 +157,17 @@ func withRivals(rivals meta.Rivals, done func(Survey)) func(Survey) {
 	}
 }
 
+// What the audit list says of a waiver.
+const (
+	waiverAction   = "accept the risk of loss and proceed without"
+	deferredAction = "if still an administrator, " + waiverAction
+)
+
 // ProceedWithout has every node that answers stop waiting for the given disks. It gives
 // done what they were waiting for. by names the operator, who has accepted the risk.
 func (w *Waits) ProceedWithout(disks []ident.Node, by string, done func(Survey)) {
 	rivals := w.openRivals()
-	w.record(disks, by, rivals) // That comes first.
+	w.record(meta.Note{By: by, Action: waiverAction}, disks, rivals) // That comes first.
 	w.store.Sync(func() { w.survey(w.everybody(), request{Waive: disks, By: by}, withRivals(rivals, done)) })
 }
 
@@ -169,8 +175,13 @@ func (w *Waits) ProceedWithout(disks []ident.Node, by string, done func(Survey))
 // answers keeps the waiver until they do. That delays nothing, since no queue goes on before the metadata does.
 func (w *Waits) ProceedOnceConfirmed(disks []ident.Node, by string, user meta.User, done func(Survey)) {
 	rivals := w.openRivals()
-	w.whenConfirmed(user, func() { w.record(disks, by, rivals) })
-	w.survey(w.everybody(), request{Waive: disks, By: by, Unconfirmed: &user}, withRivals(rivals, done))
+	w.record(meta.Note{By: by, Action: deferredAction}, disks, nil) // The others may carry it out although this node restarts.
+	if slices.ContainsFunc(disks, rivals.Has) {
+		w.whenConfirmed(user, func() { w.record(meta.Note{By: by, Action: waiverAction}, disks, rivals) })
+	}
+	w.store.Sync(func() {
+		w.survey(w.everybody(), request{Waive: disks, By: by, Unconfirmed: &user}, withRivals(rivals, done))
+	})
 }
 
 // whenConfirmed calls then once most of the voters have answered, unless any of them knows that the user is no administrator any more.
@@ -188,9 +199,8 @@ func (w *Waits) whenConfirmed(user meta.User, then func()) {
 	})
 }
 
-// record keeps a waiver's note on this disk, until the metadata has a leader.
-func (w *Waits) record(disks []ident.Node, by string, rivals meta.Rivals) {
-	note := meta.Note{By: by, Action: "accept the risk of loss and proceed without"}
+// record keeps a waiver's note on this disk, until the metadata has a leader. The note dismisses those of the rivals that it names.
+func (w *Waits) record(note meta.Note, disks []ident.Node, rivals meta.Rivals) {
 	for _, n := range disks {
 		note.Nodes = append(note.Nodes, w.nameOf(n))
 		if rivals.Has(n) {

@@ -168,14 +168,25 @@ func TestAWaiverAtAMinorityTakesEffectOnceTheVotersConfirmItsUser(t *testing.T) 
 			t.Fatal("the waiver has taken effect at a minority")
 		}
 		other.cut = false
-		if r.RunFor(10 * time.Second); !isDeleted && isAwaited() {
-			t.Error("the waiver has not taken effect")
+		if r.RunFor(10 * time.Second); isAwaited() != isDeleted {
+			t.Errorf("its user was deleted: %v, and the waiver has taken effect: %v", isDeleted, isDeleted)
 		}
-		r.start(dead)
-		r.converge(other)
-		audit := call(r, other, other.Feed.Audit)
-		if isNoted := slices.ContainsFunc(audit, func(e meta.AuditEntry) bool { return e.By == "ann" }); isNoted == isDeleted {
-			t.Errorf("its user was deleted: %v, and the audit has %+v", isDeleted, audit)
-		}
+	}
+}
+
+func TestADeferredWaiverIsAuditedAlthoughItsNodeRestarts(t *testing.T) {
+	r := newRig(t, 1, 3)
+	r.converge(r.nodes[0])
+	asked, given := r.nodes[0], []ident.Node{r.nodes[2].Mesh.Self()}
+	r.crash(r.nodes[1:]...)
+	call(r, asked, func(done func(bool, error)) {
+		asked.Registrar.Waits.ProceedOnceConfirmed(given, "ann", meta.User{Name: "ann"}, func(registrar.Survey) { done(true, nil) })
+	})
+	r.crash(asked)
+	r.start(r.nodes...)
+	r.converge(asked)
+	r.RunFor(5 * time.Second)
+	if audit := call(r, asked, asked.Feed.Audit); !slices.ContainsFunc(audit, func(e meta.AuditEntry) bool { return e.By == "ann" }) {
+		t.Errorf("the audit has %+v", audit)
 	}
 }

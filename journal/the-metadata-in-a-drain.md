@@ -27,8 +27,8 @@ The roofline was 0.4 s, for 66 MB at 200 MB/s. But one stream between two loaded
 
 | change | what it gained by itself |
 |---|---|
-| **A terse form.** A placing is written once, and a name or a key only as far as it differs from the last. | 66.5 MB became 16.0 for the lab's names, and 70.0 became 27.7 for the benchmark's. Encoding takes as long as before. |
-| Maps are filled in order by a short way, bindings are sorted by radix and weighed once for each set of arguments. Members are indexed on two further goroutines, while the bindings are read. | With the terse form, decoding took 0.9 to 1.1 s where it took 1.9 to 2.5, side by side on a crowded machine. |
+| **A terse form.** A placing is written once, and a name or a key only as far as it differs from the last. | 66.5 MB became 16.0 for the lab's names, and 70.0 became 27.7 for the benchmark's. Encoding takes a tenth longer. |
+| Maps are filled in order by a short way, bindings are sorted by radix and weighed once for each set of arguments. Members are indexed on two further goroutines, while the bindings are read. | Decoding takes about 60% of the time, with the terse form. On a crowded machine it took 1.9 to 2.5 s before, 1.3 to 1.5 with one further goroutine, and 0.9 to 1.1 with two. |
 | **Several parts are coded for each return to the loop,** and the metadata's window is 16 MiB. | With turns of 20 ms, 320 parts took 85 turns with four at a time and a window of 16, and take 25. One at a time, 38 parts took 37 turns. |
 | It is placed at once, while a large plan is still being made. | It begins a plan's computing earlier, which was 0.15 to 0.2 s on the real machines. |
 | **Its new voter is no newcomer,** unless the racks need one. | Not timed alone. In the second real run it went first to the hung newcomer, and after 2.3 s to one whose link took 100 MB/s of queues. It arrived after 7.3 s. |
@@ -50,10 +50,11 @@ On the 18 processes, the first three together took the copy from 3.1 s to 1.5, i
 | Empty nodes that leave maintenance count as joining, so evening out waits half a second. A plan that only evens out keeps small entries. | A drain that follows has no plan to wait for and undo. With large entries it would have had to undo nearly all of one. |
 | A preview is made while its barrier is on its way, and is sent after both. | One commit, which was about 90 ms. |
 | A plan goes through the groups once, and copies no views. Earmarks visit only the groups that are split. | By the real profile those were 0.75 s of the 1.6 s in the first run's plans, and 0.55 of 1.5 in the second's. |
+| A loop without clients assesses eight times as many groups in a turn. | The plan waits for about 3 turns and not 20, by count. That was not timed. |
 | A target is asked as soon as it is planned for, and judged every 20 ms. | With simulated round trips of 200 ms, it is mute 1.07 s after the plan, where it took 1.54. |
 
 **Several entries in flight** were not built. Each entry's note of leases refers to the state before it, so they would need a new form. Entries that commit together are applied in one turn anyway, so one large entry does the same.
-The price is a turn of up to 50 ms, or some more on a starved host, in which lookups wait.
+The price is a turn of 30 ms, or several times that on a starved host, in which lookups wait.
 
 **The hung newcomer's share is still planned twice.** [Its entry](a-hung-target.md) says why asking first gains nothing. The second plan is an eighth of the first, and one entry.
 
@@ -74,15 +75,42 @@ To watch a peer more closely had a flaw of its own. Its last rare heartbeat coul
 A simulated rack with silent nodes sends 1.3 seats in leaders' reports for each that moves, 0.5 in the leavers' erasures, and 0.2 in followers'. That is near the least that this protocol allows, so we made a seat cheaper.
 A placement group now has a copy of each member's slot, rows are found by a cursor, and what a report means is worked out once for each class.
 
-On a crowded machine the first reports of a million seats took the loop 0.7 s where they took 1.3, in single runs. Those of a drain took 0.24 s where they took 0.27.
+That nearly halved a new leader's first reports, and took only a fifth off the later ones: see the table below.
 
 **So the work still grows with the queues,** although most of what is left is for each shelf: about ten misses of the cache, to find its group, rows and class.
 We designed rows that point at their shelf's last report, so that an equal report would cost nothing for each seat. It was not built. At the target's traffic about half of all shelves lose a seat between two reports, and a new leader would gain nothing.
 
 The check that says "done" needed no work. It passes over the nodes, and sums that are kept up.
 
+## Afterwards
+
+The two benchmarks ran on a quiet machine, three times for each commit and in turn. It withheld 0.01 s of CPU in each run.
+
+| ms, with a million queues | before | after |
+|---|---|---|
+| encoding the snapshot | 405 to 437 | 440 to 468 |
+| decoding it | 1,046 to 1,595 | 669 to 728 |
+| the leader's loop, from a drain's entry to the last member | 390 to 542 | 145 to 173 |
+| its longest turn in that | 6 to 7 | 28 to 32 |
+| the reports of 612,000 moves' ends | 208 to 240 | 156 to 197 |
+| a new leader's first reports | 853 to 985 | 445 to 558 |
+| a later report of all queues | 307 to 361 | 226 to 270 |
+
+The next table is one run on the real machines, with a bare round trip of 19 ms. It lacks the last changes to the plan's computing. No voter was a leaver, so **the metadata's own move has not been timed there since its window was widened and newcomers were passed over.**
+
+| | before, s | after |
+|---|---|---|
+| the drain's entry | 0.7 | 0.5 |
+| the plan is made | 0.9 | 1.0, now with the evening out |
+| it is committed | 2.6 | by 1.5 |
+| the silent nodes are marked down | 2.3 | 1.5 to 1.7 |
+| the hung newcomer's share is planned again | 3.0 | 1.8 |
+| the first leaver is drained | 7.5 | 3.9, with the nodes' own changes |
+
 ## What stands in the way
 
+- **The first move begins 1.1 s after the command.** The preview takes 0.3 s, the drain's entry 0.1, the plan 0.45 and its first entry 0.2. The preview and the plan are each one goroutine that visits all 22,000 groups several times, and mostly waits for memory.
+  The plan could begin from the preview's result. By the profile that saves 0.2 s, and needs a second plan afterwards, so it was not built.
 - **The leader's loop has about 3.5 s of work in such a drain,** on the real machines, where memory is slow: 1.7 s of reports, 0.7 of entries, 0.4 of decoding and 0.35 of statuses. In the second run it learnt of the last moves a second late.
   Only taking reports on several cores would halve that. Groups are independent, but the sums and the roster are shared.
 - **A leader that dies with its rack costs over 2 s.** The drain cannot be ordered until its successor has every node's report and has marked the silent ones down, since the order rests on a preview.

@@ -18,13 +18,21 @@ const (
 	partPause = 100 * time.Microsecond
 )
 
+// groupsPerPart is larger on a loop without clients. A drain's plan waits for the last part, and on a busy machine the pause after a small one takes longer than it does.
+func (t *term) groupsPerPart() int {
+	if self, _ := t.state.Nodes.Get(t.mesh.Self()); self.IsBare() {
+		return 8 * partGroups
+	}
+	return partGroups
+}
+
 // loadPart makes the next tracks of a new term, and lets the leader serve once there is one for each record.
 // Until then it proposes nothing and takes no message, so the state stays as it is.
 func (l *leaderState) loadPart() {
 	if !l.loading {
 		return
 	}
-	left := partGroups
+	left := l.groupsPerPart()
 	for g, q := range l.state.Queues.PlacementsFrom(l.nextToLoad) {
 		if left--; left < 0 {
 			l.nextToLoad = g
@@ -55,7 +63,7 @@ func (tr *tracker) trackUnheard() {
 	if tr.unheardTimer.Pending() {
 		return
 	}
-	for left := partGroups; left > 0 && len(tr.unheard) > 0; tr.unheard = tr.unheard[1:] {
+	for left := tr.groupsPerPart(); left > 0 && len(tr.unheard) > 0; tr.unheard = tr.unheard[1:] {
 		if g := tr.groups.Get(tr.unheard[0]); g != nil && g.unheard() > 0 {
 			left -= g.size
 			tr.noteUnheard(g)
@@ -94,7 +102,7 @@ func (tr *tracker) reassess(nodes []ident.Node) {
 
 func (tr *tracker) reassessPart() {
 	groups := tr.unassessed[0]
-	for left := partGroups; left > 0 && len(groups) > 0; left, groups = left-1, groups[1:] {
+	for left := tr.groupsPerPart(); left > 0 && len(groups) > 0; left, groups = left-1, groups[1:] {
 		if t := tr.tracks.Get(groups[0]); t != nil { // It may have been deleted meanwhile.
 			tr.setView(t, *t.view)
 		} else if g := tr.groups.Get(groups[0]); g != nil {

@@ -131,3 +131,10 @@ func TestTheMetadataMovesToANewcomerOnlyForTheSakeOfItsRacks(t *testing.T) {
 		t.Errorf("with five racks left, %d newcomers vote", got)
 	}
 }
+
+func TestALoopWithoutClientsAssessesADrainInFewTurns(t *testing.T) {
+	d := deskWithNewRack(t, 1)
+	if d.apply(drainOfARack); !d.m.leader.tracker.assessed() {
+		t.Error("the plan has to wait for further turns")
+	}
+}

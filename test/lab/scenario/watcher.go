@@ -171,7 +171,7 @@ func (w *watcher) poll(ctx context.Context, g goal) {
 	quiet := status.Moves == w.moves && (status.Moves.Running == 0 || now-w.listedAt > progressInterval/2)
 	w.moves = status.Moves
 	switch {
-	case now < w.restUntil:
+	case now < w.restUntil && w.listedAt > g.recoveredAt: // A rest from before the end of a fault would count as the cluster's time.
 		return
 	case claimed:
 		w.verify(ctx, g, via, now)

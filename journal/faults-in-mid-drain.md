@@ -51,7 +51,18 @@ The smaller write of doubts shows only on real processes, and was not timed by i
 
 ## On real processes
 
-Nine nodes and the lab shared eight cores of a busy machine, so trust only large differences. Each figure is one run. The time is from the end of the last fault until status said "converged" and every node bore that out.
+The time is from the end of the last fault until status said "converged" and every node's listing bore that out. These are three draws, played in turn on a quiet machine of 32 cores, from which under 0.5 s of CPU was withheld in each run.
+The second column has the offers, the rules for shelves, the doubts, the reports and the late notice, and none of the later fixes.
+
+| an old disk and a pause | before | after |
+|---|---|---|
+| converged, s | **49.7**, 4.7, 3.6 | 7.2, 4.2, 7.5 |
+| status first said so, s | 49.7, 4.7, 3.6 | 2.5, 4.2, 0.7 |
+| the slowest confirm with a majority, s | 0.82, 0.84, 1.06 | 0.77, 0.85, 0.85 |
+
+So the long tail comes in some runs only, and the verified median got no better. The lab rested for up to 10 s after each listing, even one from before the fault's end, which probably made both figures of 7 s. It no longer does.
+
+The following runs are single ones, in which nine nodes and the lab shared eight cores of a busy machine.
 
 | an old disk and a pause | converged, s | the slowest confirm with a majority, s |
 |---|---|---|
@@ -61,9 +72,7 @@ Nine nodes and the lab shared eight cores of a busy machine, so trust only large
 | and the news of unknown members; that draw, and a third | 3.7, 3.3 | 1.1, 1.0 |
 | all but the last two fixes; 60,000 copies a node, 4,000 queues with messages, and a disk 20 s old | 2.8 | 1.1 |
 
-The check's 45 s were not reproduced: the one run before the changes had the freeze, and no long tail.
-
-In one run of the other scenario, a rack's power cut, the death of the metadata's leader and a cut each ended after about 8 s, and an empty disk after 4.8. The log had the moves done after 3 to 4.5 s; leaders were probably passing when the lab then looked.
+In one run of the other scenario, a rack's power cut, the death of the metadata's leader and a cut each ended after about 8 s, and an empty disk after 4.8. The log had the moves done after 3 to 4.5 s, and each of those three figures is where the lab's rest ended.
 A leaver's old disk read 12.2 s, of which the lab rested for about ten after asking a node that did not yet listen. It no longer does, and that run was not repeated.
 In simulated time, 20 seeds of each of the nine faults converged within 3.2 s, and the slowest confirm took 1.24 s.
 

@@ -7,9 +7,7 @@ The changes for v0.6.0 have [an independent check](test-changes/review.md) of th
 [closed queues](test-changes/closed-queues.md), [delivery limits and outcomes](test-changes/delivery-limits-and-outcomes.md), [health](test-changes/health.md), [older versions](test-changes/older-versions.md),
 [answers to operators](test-changes/operators-answers.md), [requests and grants](test-changes/requests-and-grants.md), [slow copies](test-changes/slow-copies.md) and [tools](test-changes/tools-mark-what-they-bring.md).
 The last changes for v0.7.0 have [another](test-changes/review-for-v0.7.0.md), which also lists those to [the tests of wills](test-changes/wills.md).
-Those for v0.8.0 have [a third](test-changes/check-for-v0.8.0.md), which links to each list. Later ones came with [the fixes of wrong answers](test-changes/wrong-answers-for-v0.8.0.md).
-Those that came with [the attempts at the last losses](test-changes/losses-for-v0.8.0.md) are listed apart.
-Those that came with [the work on the customer's size](test-changes/the-customers-size-for-v0.8.0.md) are too.
+Those for v0.8.0 have [a third](test-changes/check-for-v0.8.0.md), which links to each list. The later ones have [a fourth](test-changes/second-check-for-v0.8.0.md), which does too.
 
 | change | verdict |
 |---|---|

@@ -39,6 +39,16 @@ func (s *scene) died(n ident.Node, ago time.Duration) *scene {
 	return s
 }
 
+func TestOnlyAShelfsTransfereeMayHaveBeenReachedBeforeTheChangeWasCommitted(t *testing.T) {
+	const proposedAt, committedAt = time.Second, 2 * time.Second
+	for id, want := range map[ident.Group]time.Duration{ident.MetaGroup: committedAt, 100: committedAt, ident.FirstShelf: proposedAt} {
+		g := &group{id: id}
+		if g.changeBeganAt, g.changedAt = proposedAt, committedAt; g.lastStepAt() != want {
+			t.Errorf("group %d counts round trips from %v on", id, g.lastStepAt())
+		}
+	}
+}
+
 func TestAStepWaitsForTheEvidenceThatItDependsOn(t *testing.T) {
 	var (
 		promotion = func() *scene { return newScene("vvvl", 1, 2, 4) }

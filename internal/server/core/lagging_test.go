@@ -80,13 +80,13 @@ func TestMovesDoNotYieldToLagThatTheyDoNotCause(t *testing.T) {
 func TestMovesAddLittleToTheLagOfANodeThatIsShortOfCPU(t *testing.T) {
 	t.Parallel()
 	var worst time.Duration
-	newLaggard(t, 60*ms).drain(func(moves int) time.Duration {
+	with, _ := newLaggard(t, 60*ms).drain(func(moves int) time.Duration {
 		lag := 60*ms + time.Duration(moves)*15*ms
 		worst = max(worst, lag)
 		return lag
 	})
-	if worst > 800*ms {
-		t.Errorf("it lagged by %v", worst)
+	if worst > 800*ms || with > 3 {
+		t.Errorf("it lagged by %v, and a node usually led %d of its moves at once", worst, with)
 	}
 }
 

@@ -184,8 +184,8 @@ func TestRestoredVotersThatWereDrainedKeepWhatTheyConfirmed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var followed atomic.Int32
 			t.Cleanup(func() {
-				if followed.Load() == 0 {
-					t.Error("in no seed did they follow the true leader")
+				if followed.Load() < 6 {
+					t.Errorf("they followed the true leader in only %d seeds", followed.Load())
 				}
 			})
 			eachSeed(t, 3, func(r *rig) {
@@ -231,6 +231,9 @@ func TestRestoredVotersThatWereDrainedKeepWhatTheyConfirmed(t *testing.T) {
 						if n.Raft.Copies() < 2 && len(wal.ListAside(n.disk)) == 0 {
 							r.Errorf("%s has neither its queue, nor set anything aside", n.name)
 						}
+					}
+					if !r.sendThrough(f.later[0], "q").confirmed {
+						r.Error("the true cluster does not confirm")
 					}
 					return
 				}

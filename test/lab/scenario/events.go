@@ -428,9 +428,6 @@ func (r *run) awaitDone(ctx context.Context, _ step) error {
 	}
 	g := r.watcher.goal()
 	r.balance(g.inventory)
-	for _, q := range g.inventory.Queues {
-		r.harm.Held[q.Name] = append(r.harm.Held[q.Name], q.Voters...)
-	}
 	r.figures["moved_copies"] = float64(movedCopies(r.harm.Before, g.inventory.Queues))
 	if g.recoveredAt > r.healTimed {
 		took := max(0, g.doneAt-g.recoveredAt).Seconds()

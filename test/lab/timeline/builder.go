@@ -29,7 +29,7 @@ type Harm struct {
 	Leaving map[string]bool // nodes that were drained or failed
 	Failed  map[string]bool
 	Before  []history.Placement // where the copies were until then
-	Held    map[string][]string // by queue, the nodes that were seen to have a copy later
+	Held    map[string][]string // by queue, the nodes that had a copy as they were struck
 	// Orphaned says when each queue first lost its leader, if it did.
 	Orphaned map[string]history.Time
 }

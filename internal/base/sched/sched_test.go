@@ -316,3 +316,16 @@ func TestPacesHaveNames(t *testing.T) {
 		t.Error("an unknown pace was accepted")
 	}
 }
+
+func TestWorkThatOnlyItsLimitHoldsBackWakesTheNodeOnceForEachPiece(t *testing.T) {
+	const limit = 0.125
+	n := newNode(Balanced)
+	scrub := n.add(Housekeeping, endless, Bytes(512<<10))
+	scrub.Limit(limit)
+	n.RunFor(time.Second)
+	before := scrub.done
+	n.timers = nil
+	if rate, pieces := scrub.rateOver(10*time.Second), scrub.done-before; rate < 0.95*limit || rate > 1.05*limit || len(n.timers) > pieces*5/4 {
+		t.Errorf("its rate is %v, and %d pieces took %d timers", rate, pieces, len(n.timers))
+	}
+}

@@ -2,6 +2,7 @@ package cold
 
 import (
 	"bytes"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -100,5 +101,22 @@ func TestASpaceIsErasedThoughItsSpillWaitsForAReadThatHangs(t *testing.T) {
 	r.settle()
 	if names, _ := r.disk.List(Directory); len(names) > 0 || !r.store.Empty() {
 		t.Errorf("the files %v are left, and empty is %t", names, r.store.Empty())
+	}
+}
+
+func TestTheScrubSyncsNoFileThatThisRunHasSynced(t *testing.T) {
+	r := newRig(t, 1)
+	r.spill(2)
+	r.settle()
+	r.disk.Intercept(func(op memdisk.Op, name string) error {
+		if op == memdisk.OpSync && strings.HasPrefix(name, Directory) {
+			t.Errorf("%s is synced again", name)
+		}
+		return nil
+	})
+	read := 0
+	r.store.Verifier()(BlockBytes, func(bytes int, _ bool) { read = bytes })
+	if r.settle(); read == 0 {
+		t.Error("nothing was read")
 	}
 }

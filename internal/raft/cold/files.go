@@ -273,9 +273,9 @@ func (f *files) read(n Name, e Extent, o origin) reading {
 }
 
 // readSealed is read for whole blocks, and leaves them sealed, in a buffer from wire.Borrow.
-func (f *files) readSealed(n Name, blocks Extent) reading {
+func (f *files) readSealed(n Name, blocks Extent, o origin) reading {
 	sealed := wire.Borrow(int(diskBytes(blocks.Len())))
-	r := f.readInto(sealed, n, blocks, anywhere)
+	r := f.readInto(sealed, n, blocks, o)
 	if len(r.damaged) > 0 {
 		blocks.To = r.damaged[0].From
 	}

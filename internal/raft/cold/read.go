@@ -71,11 +71,7 @@ func (s *Space) ReadRemnants(e Extent, most int, done func(addresses []uint64, r
 }
 
 func (s *Space) readStored(e Extent, done func(data []byte, err error)) {
-	s.readFrom(anywhere, e, done)
-}
-
-func (s *Space) readFrom(o origin, e Extent, done func(data []byte, err error)) {
-	s.readWith(e, func(e Extent) reading { return s.store.files.read(s.name, e, o) }, done)
+	s.readWith(e, func(e Extent) reading { return s.store.files.read(s.name, e, anywhere) }, done)
 }
 
 // readWith calls read off the loop, for the start of e that is stored, and notes the damage that it finds.

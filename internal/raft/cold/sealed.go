@@ -55,7 +55,11 @@ func (s *Space) ReadSealed(blocks Extent, done func(sealed []byte, err error)) {
 		s.Read(blocks, func(data []byte, err error) { done(s.Seal(blocks.From, data), err) })
 		return
 	}
-	s.readWith(blocks, func(e Extent) reading { return s.store.files.readSealed(s.name, e) }, done)
+	s.readSealedFrom(anywhere, blocks, done)
+}
+
+func (s *Space) readSealedFrom(o origin, blocks Extent, done func(sealed []byte, err error)) {
+	s.readWith(blocks, func(e Extent) reading { return s.store.files.readSealed(s.name, e, o) }, done)
 }
 
 // FillSealed is Fill for sealed blocks. It writes none of them unless all are sound. It is done with them when it calls done.

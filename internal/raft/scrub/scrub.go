@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/drover-mq/drover/internal/base/disk"
 	"github.com/drover-mq/drover/internal/base/loop"
 	"github.com/drover-mq/drover/internal/base/sched"
 	"github.com/drover-mq/drover/internal/base/wire"
@@ -14,8 +15,9 @@ import (
 
 const (
 	// DefaultRate is in bytes a second. It covers a terabyte in a day and a half.
-	DefaultRate    = 8 << 20
-	scrubStepBytes = 256 << 10
+	DefaultRate = 8 << 20
+	// Each step wakes several threads, so it is the largest that a log's syncs do not feel.
+	scrubStepBytes = disk.SliceBytes
 	// After a pass the scrub rests for restFactor times as long as its bytes take at the
 	// rate, within these bounds. So a small node is checked often, and no node pays much for it.
 	restFactor = 5

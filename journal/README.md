@@ -131,6 +131,8 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [shelves-model](shelves-model.md) | the rules of shelves in the exhaustive model; three gaps in the first five |
 | [seats-in-tools](seats-in-tools.md) | what backups, `inspect` and the other tools got wrong about queues on shelves |
 | [idle-and-saturated](idle-and-saturated.md) | an idle node's cost was wake-ups and not scans; entries that grow while the loop lags |
+| [idle-wake-ups](idle-wake-ups.md) | chores that wake together, a cheaper scrub, and heartbeats that answer each other |
+| [a-rack-with-many-backlogs](a-rack-with-many-backlogs.md) | why the rate of bytes stayed at its floor, and what one shared disk allows |
 
 | disks | |
 |---|---|

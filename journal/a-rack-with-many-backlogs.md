@@ -29,7 +29,16 @@ A log of each node's rates showed two faults.
   A node now claims what it really has, and its level rises from there. In the scheduler's model, what is left after a bad start takes 1.2 s and not 3.7.
 - **The scrub went on in a drain.** It gave way only on a node that had fetched in the last 0.2 s. The disk was read at 80 to 165 MB/s during a drain, and now is at 41 to 50, the sources' reads included.
 
-RESULTS
+These are single runs on like machines, and not in turn. The later ones have other work on drains too, and were not traced. The host withheld 1 to 39 s of CPU from each.
+
+| files; load | before: done, s; p99 over steady | after |
+|---|---|---|
+| memory; light | 4.11; 1.35 | 3.47; 1.37 |
+| memory; heavy; two leavers dead | | 2.61; 1.9 |
+| disk; light | 4.67; 7.1, and 4.37; 2.3 | 4.22; 5.4 |
+| disk; heavy | 4.68; 0.7, and 3.27; 1.7 | 4.81; 15 |
+
+**On the disk the target is missed, and no gain shows.**
 
 ## What was tried, and not kept
 
@@ -54,4 +63,4 @@ We expected the discards, or the files of small backlogs, to be the cause. Neith
   The disk also stalls for 0.1 to 1 s without any drain, so a single ratio of p99s says little. Separate disks were not measured.
 - **In memory the pace is what twice the p99 allows.** The moves cost 22 s at the usual rate of one node and the bytes 12, and clients bear about 14 together. With 0.3 s at each end, that is 3 s.
 - In the first 0.2 s a fifth to a third of the confirms are late, whatever the rate. That cuts the rate by a third or more, and it is back after 0.4 s. A profile shows no one cause.
-- The one or two slow receivers on [separate machines](real-machines-for-v0.7.0.md) may have been held by the same claim. That was not run again.
+- On 48 separate machines, before the change, the last receiver of a rack fetched 49 MB at 14 MB/s, with its level at 0.05 throughout. That looks like the same claim, and so may [the slow last receivers of v0.7.0](real-machines-for-v0.7.0.md). We have not run either again.

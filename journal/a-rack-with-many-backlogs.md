@@ -29,16 +29,28 @@ A log of each node's rates showed two faults.
   A node now claims what it really has, and its level rises from there. In the scheduler's model, what is left after a bad start takes 1.2 s and not 3.7.
 - **The scrub went on in a drain.** It gave way only on a node that had fetched in the last 0.2 s. The disk was read at 80 to 165 MB/s during a drain, and now is at 41 to 50, the sources' reads included.
 
-These are single runs on like machines, and not in turn. The later ones have other work on drains too, and were not traced. The host withheld 1 to 39 s of CPU from each.
+The heavy scene ran on the disk three times for each build, in turn. The later build has other work on drains too.
+
+| build | CPU withheld, s | done, s | from 90% having their copies until the last byte, s | p99 over steady | idle cores |
+|---|---|---|---|---|---|
+| before | 1,822 | did not end within the run's 130 s | | | |
+| after | 738 | 7.19 | 0.4 | 9.3 | 1.67 |
+| before | 374 | 6.46 | 0.5 | 3.5 | 1.76 |
+| after | 8 | 5.52 | 0.6 | 14.7 | 1.45 |
+| before | 4 | 5.08 | 1.6 | 3.4 | 1.48 |
+| after | 4 | 4.14 | 0.1 | 1.8 | 1.25 |
+
+**The target is missed, and no gain in the whole time shows beyond the noise.** The bytes no longer trail the moves, which now decide.
+The worst ratios of the p99 are those of the later build, in runs whose syncs took 0.5 s at p99. The earlier one has had 14 too, so we cannot tell whether the change has a part in that.
+
+These are single runs, not in turn, and not traced. The host withheld 1 to 39 s.
 
 | files; load | before: done, s; p99 over steady | after |
 |---|---|---|
 | memory; light | 4.11; 1.35 | 3.47; 1.37 |
 | memory; heavy; two leavers dead | | 2.61; 1.9 |
-| disk; light | 4.67; 7.1, and 4.37; 2.3 | 4.22; 5.4 |
-| disk; heavy | 4.68; 0.7, and 3.27; 1.7 | 4.81; 15 |
-
-**On the disk the target is missed, and no gain shows.**
+| disk; light | 4.67; 7.1 | 4.22; 5.4 |
+| disk; heavy | 4.68; 0.7 | 4.81; 15 |
 
 ## What was tried, and not kept
 

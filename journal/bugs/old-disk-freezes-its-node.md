@@ -17,4 +17,4 @@ A disk that v0.6.0 may yet open gets no addendum, since that release would not r
 
 ## Test
 
-`trust`: `TestANewCopyDoesNotWriteAllOtherDoubts` counts the writes. `TestANewCopyInheritsNothingFromOneThatWasErased` guards the exception.
+`trust`: `TestANewCopyDoesNotWriteAllOtherDoubts` counts the writes. `TestANewCopyInheritsNothingFromOneThatWasErased` guards the exception. [The model of evidence](../test-changes/doubts-speed-for-v0.8.0.md) now keeps the addendum too.

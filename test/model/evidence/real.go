@@ -5,6 +5,7 @@ import (
 
 	"github.com/drover-mq/drover/internal/base/ident"
 	"github.com/drover-mq/drover/internal/base/trust"
+	"github.com/drover-mq/drover/internal/base/wire"
 	"github.com/drover-mq/drover/internal/net/peer/memnet"
 )
 
@@ -12,10 +13,11 @@ import (
 // and refers to that by number. Each call here decodes, acts and encodes again.
 
 const (
-	recordKey             = "trust"
-	self      ident.Node  = 1
-	member    ident.Node  = 2 // the one that may be suspended
-	queue     ident.Group = 7
+	recordKey               = "trust"
+	addendumKey             = "trust/added"
+	self        ident.Node  = 1
+	member      ident.Node  = 2 // the one that may be suspended
+	queue       ident.Group = 7
 )
 
 // value numbers a stored value. Zero is none.
@@ -52,6 +54,22 @@ type stored struct {
 	position uint8
 }
 
+// pack makes one value of the record and its addendum, which is empty for a new disk.
+func pack(s trust.Store) []byte {
+	if len(s.Get(recordKey)) == 0 {
+		return nil
+	}
+	return wire.Bytes(wire.Bytes(nil, s.Get(recordKey)), s.Get(addendumKey))
+}
+
+func unpack(b []byte) map[string][]byte {
+	if len(b) == 0 {
+		return map[string][]byte{}
+	}
+	in := wire.NewReader(b)
+	return map[string][]byte{recordKey: in.Bytes(), addendumKey: in.Bytes()}
+}
+
 // call names a call and its arguments.
 type call struct {
 	method string
@@ -77,9 +95,9 @@ func onStore[T any](r real, s stored, method string, args any, f func(trust.Stor
 	key := call{method, s, args}
 	o, known := r.results[key].(outcome[T])
 	if !known {
-		store := &memnet.Store{Values: map[string][]byte{recordKey: r.values.get(s.record)}, Synced: uint64(s.position)}
+		store := &memnet.Store{Values: unpack(r.values.get(s.record)), Synced: uint64(s.position)}
 		o.result = f(store)
-		o.after = stored{r.values.put(store.Get(recordKey)), uint8(store.Synced)}
+		o.after = stored{r.values.put(pack(store)), uint8(store.Synced)}
 		r.results[key] = o
 	}
 	return o.after, o.result

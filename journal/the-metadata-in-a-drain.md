@@ -96,20 +96,23 @@ The two benchmarks ran on a quiet machine, three times for each commit and in tu
 | a new leader's first reports | 853 to 985 | 445 to 558 |
 | a later report of all queues | 307 to 361 | 226 to 270 |
 
-The next table is one run on the real machines, with a bare round trip of 19 ms. It lacks the last changes to the plan's computing. No voter was a leaver, so **the metadata's own move has not been timed there since its window was widened and newcomers were passed over.**
+The next table has single runs on the real machines, each on other hosts. The last has all of these changes. Its drain as a whole did not end in time, because of a starved node that stayed.
 
-| | before, s | after |
-|---|---|---|
-| the drain's entry | 0.7 | 0.5 |
-| the plan is made | 0.9 | 1.0, now with the evening out |
-| it is committed | 2.6 | by 1.5 |
-| the silent nodes are marked down | 2.3 | 1.5 to 1.7 |
-| the hung newcomer's share is planned again | 3.0 | 1.8 |
-| the first leaver is drained | 7.5 | 3.9, with the nodes' own changes |
+| s | before | a later run | the last |
+|---|---|---|---|
+| a bare round trip, ms | 31 | 19 | 19 |
+| the drain's entry | 0.7 | 0.5 | 0.4 |
+| the plan is made | 0.9 | 1.0 | 0.7 |
+| it is committed | 2.6 | by 1.5 | by 1.3 |
+| the hung newcomer's share is planned again | 3.0 | 1.8 | 1.3 |
+| the silent nodes are marked down | 2.3 | 1.5 to 1.7 | 1.9 to 2.0 |
+| the metadata's own copy has moved | 10.5 | no voter left | between 3.9 and 4.5 |
+
+**That copy is still ten times its roofline, and beyond the 3 s.** The last run's stages were not traced. Decoding takes about 1.5 s on those machines, and its bytes about 1 s at the rate of one stream.
 
 ## What stands in the way
 
-- **The first move begins 1.1 s after the command.** The preview takes 0.3 s, the drain's entry 0.1, the plan 0.45 and its first entry 0.2. The preview and the plan are each one goroutine that visits all 22,000 groups several times, and mostly waits for memory.
+- **The first move begins about 1 s after the command.** In the middle run above the preview took 0.3 s, the drain's entry 0.1, the plan 0.45 and its first entry 0.2. The preview and the plan are each one goroutine that visits all 22,000 groups several times, and mostly waits for memory.
   The plan could begin from the preview's result. By the profile that saves 0.2 s, and needs a second plan afterwards, so it was not built.
 - **The leader's loop has about 3.5 s of work in such a drain,** on the real machines, where memory is slow: 1.7 s of reports, 0.7 of entries, 0.4 of decoding and 0.35 of statuses. In the second run it learnt of the last moves a second late.
   Only taking reports on several cores would halve that. Groups are independent, but the sums and the roster are shared.

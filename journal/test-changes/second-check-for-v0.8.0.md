@@ -1,9 +1,9 @@
 # A second independent check of the tests that changed for v0.8.0
 
-These verdicts are model-made. A checker that wrote none of the changes read every change between abb855a9 and 8d276ba5 to a test that existed at the first, and to the simulator, the model, the lab and the scenarios.
+These verdicts are model-made. A checker that wrote none of the changes read every change between abb855a9 and 1a6908d1 to a test that existed at the first, and to the simulator, the model, the lab and the scenarios.
 They are by reading, unless a row gives runs. No scenario file changed, and no seed was dropped. Nobody else has checked the tightenings.
 
-The authors' reasons are listed by subject: [losses](losses-for-v0.8.0.md), [the metadata's speed](metadata-speed-for-v0.8.0.md), [Paho's tests](paho-races-the-broker.md), [the customer's size](the-customers-size-for-v0.8.0.md),
+The authors' reasons are listed by subject: [doubts](doubts-speed-for-v0.8.0.md), [losses](losses-for-v0.8.0.md), [the metadata's speed](metadata-speed-for-v0.8.0.md), [Paho's tests](paho-races-the-broker.md), [the customer's size](the-customers-size-for-v0.8.0.md),
 [windows for moves](windows-for-v0.8.0.md) and [wrong answers](wrong-answers-for-v0.8.0.md).
 
 | test | verdict | why, and what was done |
@@ -18,10 +18,11 @@ The authors' reasons are listed by subject: [losses](losses-for-v0.8.0.md), [the
 | `core`: `TestACopyThatKeepsAskingInMidStepLetsARecoveryThrough`; `multiraft`: `TestANodeThatHasLeftIsNotBlamedWhileOtherAnswersAreDue` | As strict | Both play the old seeds and more, and judge each as before. Only the share of seeds that must set the scene fell, and not their number. |
 | `sim`: `TestATransientQueueGoesOnOnceTheTargetThatItAwaitsIsGivenUp` | As strict | The order goes through a fixed node, so that the scene reaches its fault. The fault and the checks are the same. |
 | The model's shelf, which now knows every committed removal (not listed) | Rightly outdated | It follows the product. A shelf that has not heard of the removal wakes its seats instead, which the model can still do as a step of its own. |
+| The model of evidence keeps a disk's addendum, after its two tests failed | The old model was wrong; stricter now | Its disk forgot a value that the product stores, with the same call as the record. No scene, budget or rule changed. |
 | Paho's `Test_cleanUpMids` and `Test_cleanUpMids_2` are left out | Wrong tests; stricter now | A quick and right answer fails them. The replacement plays their traffic, and checks the deliveries too. |
 | `controller`: two tests in `floods_test.go` | As strict | They have the sizes at which the new bounds bind, and the lobby's test demands that some nodes wait. |
 | `thread`: `TestASleeperNoticesThatItsProcessWasStopped`; the rigs of `broker`, `backup` and `controller`; a planted bug's text; tests in `flat`, `feed`, `meta` and `steward` that follow new signatures | As strict, or stricter | No limit or expectation was eased. The packed forms are now checked in both encodings. |
-| The lab waits for restarted nodes to answer before it verifies, and reports the worst of several heals (not listed) | As strict | The verification and its time limit are the same. |
+| The lab waits for restarted nodes to answer before it verifies, looks again as soon as a fault has ended, and reports the worst of several heals (not listed) | As strict | The verification and its time limit are the same. But `done_after_heal_s` has less of the lab's own waiting in it, so older figures do not compare. |
 | `migrate`: `TestAQueueThatWasDeclaredDuringTheRunIsReported`; `interop`: `testMigrationObstacles`, `testCutOver`, the console's purges, `exact_test.go`; `cli`: two tests; `sim`'s devices; `core`'s wills | Stricter | Each demands more, or no longer demands a wrong exit with 0. |
 | `interop`: the moves with `--allow-last-attempts`, and `TestLastAttemptsInHandAreMovedAfterTheSourceHasTakenThemBack` | Rightly outdated | They give the route and the flag that the mover now needs, and still count the messages in the queue itself. The old scene runs on RabbitMQ 4. |
 | The marks of `auto-delete-exchange-outlives-its-queue` and `dense-nodes-recover-slowly` | As strict; fixed | Both tests are the same but for the mark. The exchange goes only under cluster version 7, and after eight minutes. |

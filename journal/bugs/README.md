@@ -26,6 +26,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [restart-in-a-drain-moves-more-copies](restart-in-a-drain-moves-more-copies.md) | A restart in the middle of a drain has far more copies moved than the drain needs |
 | [mildly-sick-node-is-not-named](mildly-sick-node-is-not-named.md) | A node that is only a little slow is named late or never, and other nodes' clients feel it |
 | [status-is-silent-under-a-new-leader](status-is-silent-under-a-new-leader.md) | A new leader of the metadata does not answer for the status until the nodes have reported |
+| [drain-waits-for-a-starved-member](drain-waits-for-a-starved-member.md) | A drain takes minutes if a starved node stays beside a dead leaver |
 | [drain-waits-for-its-only-slow-target](drain-waits-for-its-only-slow-target.md) | A drain does not end while its only possible target is seconds behind |
 | [closing-a-crowd-delays-other-vhosts](closing-a-crowd-delays-other-vhosts.md) | Closing a channel with thousands of consumers holds up other vhosts |
 | [memory-alarm-stops-workers-that-publish](memory-alarm-stops-workers-that-publish.md) | Under the memory alarm, a worker that publishes cannot work its backlog off |

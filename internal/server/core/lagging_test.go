@@ -11,6 +11,7 @@ import (
 	"github.com/drover-mq/drover/internal/control/meta"
 	"github.com/drover-mq/drover/internal/queue/session/protocol"
 	"github.com/drover-mq/drover/internal/raft/member"
+	"github.com/drover-mq/drover/test/known"
 )
 
 // laggard is a cluster of five, in which one node serves clients and may lag. The links of the other nodes show nothing of that.
@@ -67,6 +68,18 @@ func TestMovesYieldToANodeThatLagsAndTheDrainStillEnds(t *testing.T) {
 				t.Errorf("a node led %d moves at once with the one that lags, and %d without it", with, without)
 			}
 		})
+	}
+}
+
+func TestMovesYieldToANodeThatLaggedFarBeforeTheDrain(t *testing.T) {
+	known.Bug(t, "drain-waits-for-a-starved-member", `a node led \d+ moves at once with the one that lags`)
+	for _, lag := range []time.Duration{150 * ms, 600 * ms} {
+		l := newLaggard(t, 0)
+		l.slow.loop.FeignedLag = lag
+		l.RunFor(2 * time.Second)
+		if with, _ := l.drain(func(int) time.Duration { return lag }); with > 3 {
+			t.Errorf("a node led %d moves at once with the one that lags by %v", with, lag)
+		}
 	}
 }
 

@@ -70,7 +70,8 @@ The following runs are single ones, in which nine nodes and the lab shared eight
 | with the offers and the rules for shelves; the same draw | 8.7 | 1.1 |
 | and the smaller write of doubts; a second draw | 6.5 | 7.6, as the lab then counted: see below |
 | and the news of unknown members; that draw, and a third | 3.7, 3.3 | 1.1, 1.0 |
-| all but the last two fixes; 60,000 copies a node, 4,000 queues with messages, and a disk 20 s old | 2.8 | 1.1 |
+| all but the last three fixes; 60,000 copies a node, 4,000 queues with messages, and a disk 20 s old | 2.8 | 1.1 |
+| all but the last fix, with other work on drains and the mended lab; the three draws above | 1.7, 2.1, 0.6 | 0.84, 0.82, 0.92 |
 
 In one run of the other scenario, a rack's power cut, the death of the metadata's leader and a cut each ended after about 8 s, and an empty disk after 4.8. The log had the moves done after 3 to 4.5 s, and each of those three figures is where the lab's rest ended.
 A leaver's old disk read 12.2 s, of which the lab rested for about ten after asking a node that did not yet listen. It no longer does, and that run was not repeated.
@@ -78,11 +79,13 @@ In simulated time, 20 seeds of each of the nine faults converged within 3.2 s, a
 
 ## Wrong guesses, and what failed
 
-- **The 30 s for which seats ignore a returning member** fitted the tail's length, and were not its cause.
+- **The 30 s for which seats ignore a returning member** fitted the tail's length, and were not its usual cause.
 - **"A queue with a majority" was often none.** The lab judged by the placement before the drain. A queue that had moved to the paused node, and shared the old disk, did wait for all of the pause.
   That is the price of promise 6, and may be what the check's 5 to 7 s were. The lab now counts the nodes that held a queue as they were struck.
 - **An electing shelf first put off every message** of a member that had just returned. On a slow node three campaigns take many seconds, and its seats then ignored their own queues' leaders.
   Seven queues on a sick node were "too slow" for as long as a run at full size went on, probably for that reason. Simulated time reproduced it with a slow link.
+- **A leader went on offering its shelf** to a member that boarded it, and woke at once because the third member had no such shelf. Its questions were put off for the whole 30 s, so that window was one of the tails after all.
+  An independent check saw such waits in 4 of 30 rounds in which an old disk returned twice, and simulated time in one seed. A member that has asked for the shelf is now put off no more. The check's own script was not run long enough to confirm the cure.
 - **The asker first repeated a question that was put off** after 250 ms, if an offer had left its copy out. That missed the cases in which no offer came, which took 4 s.
 - **To track more exactly what a follower had been told** did not help the one that lacked entries. Cutting the append cured both.
 

@@ -9,7 +9,7 @@ Independent checks put an old disk back among many idle queues. Seven to nine qu
 ## Cause
 
 A copy that is in doubt answers no offer of a snapshot, even one from which it has just been made. Its leader made the next offer after 2 s, and doubled that each time, up to 32 s.
-So the wait was about as long again as the copy had taken to rejoin. The checks had guessed at the 30 s for which seats ignore a member that has returned, which was not the cause.
+So the wait was about as long again as the copy had taken to rejoin. The checks had guessed at the 30 s for which seats ignore a member that has returned, which is [a rarer cause](../faults-in-mid-drain.md#wrong-guesses-and-what-failed).
 
 A second wait added up to 4 s. A copy on an old disk also asks members that have joined since, and it got no news when one of their nodes came back.
 

@@ -89,6 +89,8 @@ func (s *Shelf) putsOff(e envelope) bool {
 	case r.lead == nil:
 		r.Poke() // The leader answers if some seats have left.
 		return true
+	case f.rejoining:
+		return false // It has asked for the shelf, so this seat has boarded there and woken again. It would after another offer too.
 	case f.missing:
 		r.out.makeOffer(f, offerTravel)
 		return true

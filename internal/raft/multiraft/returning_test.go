@@ -282,3 +282,28 @@ func TestAFollowerBehindASlowLinkGetsTheLastEntries(t *testing.T) {
 		}
 	})
 }
+
+// The third member has woken all its seats, unknown to the leader. Its answer wakes those of the asker, however often that is offered the shelf.
+func TestSeatsThatHaveBoardedAndWokenAgainAreNotPutOff(t *testing.T) {
+	eachReturn(t, func(t *testing.T, seed uint64) {
+		h := newHerd(t, seed, 3, 3)
+		b, c := h.nodes[1], h.nodes[2]
+		old := b.disk.Clone()
+		h.shelve(h.nodes[0])
+		h.run(time.Second)
+		c.loop.WorkDelay = func() time.Duration { return 50 * time.Millisecond }
+		h.returnOn(b, old, time.Second)
+		h.await("it boards", time.Second, func() bool { return b.shelves.Len() > 0 })
+		h.RunFor(10 * time.Millisecond)
+		c.loop.Post(func() {
+			for _, id := range h.groups {
+				c.Wake(id)
+			}
+		})
+		h.await("it rejoins", 3*time.Second, func() bool {
+			g, _ := b.runner(testGroup)
+			return g.takesPart()
+		})
+		h.agreeAll()
+	})
+}

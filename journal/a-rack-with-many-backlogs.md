@@ -29,7 +29,14 @@ A log of each node's rates showed two faults.
   A node now claims what it really has, and its level rises from there. In the scheduler's model, what is left after a bad start takes 1.2 s and not 3.7.
 - **The scrub went on in a drain.** It gave way only on a node that had fetched in the last 0.2 s. The disk was read at 80 to 165 MB/s during a drain, and now is at 41 to 50, the sources' reads included.
 
-The heavy scene ran on the disk three times for each build, in turn. The later build has other work on drains too.
+The new claim was timed by itself, on the heavy scene in memory, in turn with a build that differs in nothing else. **It gains only on a disturbed machine,** since levels do not fall on a calm one.
+
+| claim | CPU withheld, s | done, s | p99 over steady |
+|---|---|---|---|
+| old | 255, 112, 0.3 | 4.05, 4.57, 2.53 | 1.3, 2.0, 1.9 |
+| new | 106, 0.7, 0.6 | 3.06, 2.73, 2.60 | 1.7, 2.0, 1.9 |
+
+The heavy scene also ran on the disk three times for each build, in turn. The later build has other work on drains too.
 
 | build | CPU withheld, s | done, s | from 90% having their copies until the last byte, s | p99 over steady | idle cores |
 |---|---|---|---|---|---|
@@ -40,7 +47,7 @@ The heavy scene ran on the disk three times for each build, in turn. The later b
 | before | 4 | 5.08 | 1.6 | 3.4 | 1.48 |
 | after | 4 | 4.14 | 0.1 | 1.8 | 1.25 |
 
-**The target is missed, and no gain in the whole time shows beyond the noise.** The bytes no longer trail the moves, which now decide.
+**On the disk the target is missed, and no gain in the whole time shows beyond the noise.** The bytes no longer trail the moves, which now decide.
 The worst ratios of the p99 are those of the later build, in runs whose syncs took 0.5 s at p99. The earlier one has had 14 too, so we cannot tell whether the change has a part in that.
 
 These are single runs, not in turn, and not traced. The host withheld 1 to 39 s.

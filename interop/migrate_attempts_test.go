@@ -20,8 +20,7 @@ const riskLast = "--allow-last-attempts"
 const toSpent = `"dead-letter-exchange": "", "dead-letter-routing-key": "spent"`
 
 // catchLastAttempts gives every queue without another policy the route that riskLast needs.
-func (s *side) catchLastAttempts(t *testing.T) {
-	s.allowsConversion = true
+func (s side) catchLastAttempts(t *testing.T) {
 	dial(t, s.urls[0]).queue("spent", table{"x-queue-type": "classic"})
 	s.api.do(t, "PUT /api/policies/%2F/spent", `{"pattern": "^(?!spent$)", "apply-to": "queues", "priority": -1, "definition": {`+toSpent+`}}`, nil)
 }

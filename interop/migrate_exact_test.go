@@ -57,23 +57,20 @@ func (c exactClient) sendAwkward(exchange, key string) {
 }
 
 // deliveries describes all that a consumer sees of each of a queue's messages.
-func (c exactClient) deliveries(queue string, addsTable bool) (seen []string) {
+func (c exactClient) deliveries(queue string) (seen []string) {
 	state, err := c.inspect(queue)
 	must(c.t, err)
 	for deliveries := c.consume(queue); len(seen) < state.Messages; {
 		d := receive(c.t, deliveries)
 		properties, body := verbatim.Content(d.Body)
-		if addsTable {
-			properties = properties.WithoutField("none")
-		}
 		seen = append(seen, fmt.Sprintf("%.20q (%d bytes) from %q by %q with %q", body, len(body), d.Exchange, d.RoutingKey, []byte(properties)))
 	}
 	return seen
 }
 
 // testSameDeliveries fills twins of each kind of queue, and moves one of each through some nodes of the source.
-// The target must then deliver just what the source does from the other. After a preview, a quorum queue's messages all have a table.
-func testSameDeliveries(t *testing.T, from, to side, through []string, isPreviewed bool) {
+// The target must then deliver just what the source does from the other.
+func testSameDeliveries(t *testing.T, from, to side, through []string) {
 	kinds := map[string]table{
 		"classic": {"x-queue-type": "classic"}, "ranked": {"x-queue-type": "classic", "x-max-priority": int32(5)}, "quorum": {"x-queue-type": "quorum"},
 	}
@@ -93,7 +90,7 @@ func testSameDeliveries(t *testing.T, from, to side, through []string, isPreview
 	startMover(t, from, to, "--only", "moved", "--window", "4").finish(t, 0)
 	moved := dialExactly(t, to.urls[0])
 	for kind := range kinds {
-		want, got := old.deliveries("kept-"+kind, isPreviewed && kind == "quorum"), moved.deliveries("moved-"+kind, false)
+		want, got := old.deliveries("kept-"+kind), moved.deliveries("moved-"+kind)
 		wantEqual(t, "the messages of "+kind, len(want), len(awkwardProperties())+2)
 		wantEqual(t, "what "+kind+" delivers", "\n"+strings.Join(got, "\n"), "\n"+strings.Join(want, "\n"))
 	}
@@ -104,5 +101,5 @@ func testSameDeliveries(t *testing.T, from, to side, through []string, isPreview
 func TestAMovedQueueDeliversTheSameBytesInTheSameOrder(t *testing.T) {
 	t.Parallel()
 	from := startLoneDrover(t)
-	testSameDeliveries(t, from, startLoneDrover(t), from.urls, false)
+	testSameDeliveries(t, from, startLoneDrover(t), from.urls)
 }

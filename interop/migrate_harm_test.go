@@ -32,7 +32,6 @@ func startCountingDrover(t *testing.T) side {
 		}
 	}))
 	t.Cleanup(server.Close)
-	s.allowsConversion = true
 	s.api = api(strings.Replace(string(s.api), real.Host, server.Listener.Addr().String(), 1))
 	return s
 }

@@ -21,6 +21,7 @@ import (
 	amqp10 "github.com/Azure/go-amqp"
 	amqp "github.com/rabbitmq/amqp091-go"
 
+	"github.com/drover-mq/drover/test/known"
 	"github.com/drover-mq/drover/test/lab/cluster"
 )
 
@@ -42,20 +43,13 @@ func (c *rabbitCluster) withoutDeliveryLimit(t *testing.T) *rabbitCluster {
 func TestRabbitMQ4AndDroverDeliverTheSameAfterAMove(t *testing.T) {
 	t.Parallel()
 	from := startRabbitMQ4(t, 3).withoutDeliveryLimit(t)
-	from.allowsConversion = true
-	testSameDeliveries(t, from.side, startDrover(t), from.otherNodes().urls, false)
-}
-
-func TestRabbitMQ4AndDroverDeliverTheSameAfterAMoveWithPreviews(t *testing.T) {
-	t.Parallel()
-	from := startRabbitMQ4(t, 3).withoutDeliveryLimit(t)
-	testSameDeliveries(t, from.side, startLoneDrover(t), from.otherNodes().urls, true)
+	testSameDeliveries(t, from.side, startDrover(t), from.otherNodes().urls)
 }
 
 func TestRabbitMQ3AndDroverDeliverTheSameAfterAMove(t *testing.T) {
 	t.Parallel()
 	from := startRabbitMQ(t)
-	testSameDeliveries(t, from, startLoneDrover(t), from.urls, false)
+	testSameDeliveries(t, from, startLoneDrover(t), from.urls)
 }
 
 // The last acknowledgement of each queue races with whatever follows it, so there are many queues.
@@ -446,94 +440,35 @@ func TestRabbitMQ4IsNotGivenMessagesThatItWouldDrop(t *testing.T) {
 }
 
 func TestRabbitMQ4MessageKeepsItsSubjectInAMove(t *testing.T) {
-	t.Parallel()
-	from, to := startRabbitMQ4(t, 1).withoutDeliveryLimit(t).side, startLoneDrover(t)
-	old, kinds := dial(t, from.urls[0]), []string{"classic", "quorum"}
-	var plain []string
-	for i := range 600 {
-		plain = append(plain, fmt.Sprint(i%400))
-	}
-	conn, err := amqp10.Dial(t.Context(), from.urls[0], &amqp10.ConnOptions{ContainerID: "drover-migrate"}) // So the mover does not list it.
+	known.Bug(t, "migrate-from-rabbitmq-strips-amqp-1-0", "it has lost its subject")
+	from, to := startRabbitMQ4(t, 1).side, startLoneDrover(t)
+	dial(t, from.urls[0]).queue("q", table{"x-queue-type": "classic"})
+	sender, err := from.newerSession(t).NewSender(t.Context(), "/queues/q", nil)
 	must(t, err)
-	session, err := conn.NewSession(t.Context(), nil)
+	must(t, sender.Send(t.Context(), &amqp10.Message{Data: [][]byte{{1}}, Properties: &amqp10.MessageProperties{Subject: new("cancelled")}}, nil))
+	startMover(t, from, to).finish(t, 0)
+	receiver, err := to.newerSession(t).NewReceiver(t.Context(), "/queues/q", nil)
 	must(t, err)
-	for _, kind := range kinds {
-		old.queue(kind, table{"x-queue-type": kind})
-		old.send("", kind, plain...)
-		sender, err := session.NewSender(t.Context(), "/queues/"+kind, nil)
-		must(t, err)
-		for _, m := range []*amqp10.Message{{Value: "value"}, {Data: [][]byte{{'a'}, {'b'}}}, {Data: [][]byte{{1}}, Properties: &amqp10.MessageProperties{Subject: new("cancelled")}}} {
-			must(t, sender.Send(t.Context(), m, nil))
-		}
-		old.send("", kind, "later")
-	}
-	must(t, conn.Close())
-	a := startMover(t, from, to).finish(t, 1)
-	for _, kind := range kinds {
-		a.of(kind).wantError(t, "the next message", "--allow-conversion")
-		wantEqual(t, "the moved messages, and the possible repeats", [2]int{a.of(kind).Moved, a.of(kind).Repeats}, [2]int{len(plain) + 2, 0})
-		wantEqual(t, "the headers of the last", len(dial(t, to.urls[0]).expect(kind, append(plain, "\x00Sw\xa1\x05value", "ab")...).Headers), 0)
-		receiver, err := from.newerSession(t).NewReceiver(t.Context(), "/queues/"+kind, nil)
-		must(t, err)
-		got, err := receiver.Receive(t.Context(), nil)
-		if must(t, err); got.Properties == nil || got.Properties.Subject == nil {
-			t.Errorf("the source's next message is %+v", got)
-		}
+	got, err := receiver.Receive(t.Context(), nil)
+	if must(t, err); got.Properties == nil || got.Properties.Subject == nil {
+		t.Error("it has lost its subject")
 	}
 }
 
-// RabbitMQ ends a session of AMQP 1.0 to which it should deliver either of those.
-func TestRabbitMQ4MessageThatHasNoFormInAMQP10MovesWithConsent(t *testing.T) {
+// Over AMQP 1.0, RabbitMQ shows a dead letter as if it had been delivered before.
+func TestRabbitMQ4DeadLettersMoveAsFirstDeliveries(t *testing.T) {
 	t.Parallel()
 	from, to := startRabbitMQ4(t, 1).withoutDeliveryLimit(t).side, startLoneDrover(t)
-	old, kinds := dial(t, from.urls[0]), []string{"classic", "quorum"}
+	old, kinds, bodies := dial(t, from.urls[0]), []string{"classic", "quorum"}, []string{"a", "b", "c"}
 	for _, kind := range kinds {
 		old.queue(kind, table{"x-queue-type": kind})
-		old.send("", kind, "a", "b")
-		odd := amqp.Publishing{ContentType: "\xff", ReplyTo: "\xfd", Body: []byte("odd")}
-		if kind == "classic" {
-			odd = amqp.Publishing{Headers: table{"d": amqp.Decimal{Scale: 1, Value: 5}}, Body: odd.Body}
-		}
-		old.sendMessage("", kind, odd)
-		old.send("", kind, "c")
+		old.queue("to-"+kind, table{"x-queue-type": "classic", "x-message-ttl": int32(0), "x-dead-letter-exchange": "", "x-dead-letter-routing-key": kind})
+		old.send("", "to-"+kind, bodies...)
+		eventually(t, "the letters have arrived", func() bool { state, _ := old.inspect(kind); return state.Messages == len(bodies) })
 	}
-	refused := startMover(t, from, to).finish(t, 1)
-	startMover(t, from, to, "--allow-conversion").finish(t, 0)
+	startMover(t, from, to).finish(t, 0)
 	for _, kind := range kinds {
-		refused.of(kind).wantError(t, "UTF-8", "--allow-conversion")
-		dial(t, to.urls[0]).expect(kind, "a", "b", "odd", "c")
-	}
-}
-
-// A consumer has left more than a window of them.
-func TestRabbitMQ4MessagesThatHaveGoneBackMoveInOrderAndFlagged(t *testing.T) {
-	t.Parallel()
-	from, to := startRabbitMQ4(t, 1).withoutDeliveryLimit(t).side, startLoneDrover(t)
-	const messages, returned = 100, 30
-	old, kinds := dial(t, from.urls[0]), []string{"classic", "quorum"}
-	var bodies []string
-	for i := range messages {
-		bodies = append(bodies, fmt.Sprint(i))
-	}
-	for _, kind := range kinds {
-		old.queue(kind, table{"x-queue-type": kind})
-		old.send("", kind, bodies...)
-		leaver := dial(t, from.urls[0])
-		must(t, leaver.Qos(returned, 0, false))
-		deliveries := leaver.consume(kind)
-		for range returned {
-			receive(t, deliveries)
-		}
-		must(t, leaver.Close())
-		eventually(t, "they have gone back", func() bool {
-			state, _ := old.inspect(kind)
-			return state.Messages == messages && state.Consumers == 0
-		})
-	}
-	a := startMover(t, from, to, "--window", "8").finish(t, 0)
-	for _, kind := range kinds {
-		wantEqual(t, "the possible repeats", a.of(kind).Repeats, returned)
-		dial(t, to.urls[0]).expect(kind, bodies...)
+		wantEqual(t, "the mark of a repeat", dial(t, to.urls[0]).expect(kind, bodies...).Headers["x-migrate-redelivered"], nil)
 	}
 }
 

@@ -40,8 +40,6 @@ type side struct {
 	// saveQueues, if set, returns once the queues that have been declared would outlive killNode.
 	saveQueues func(t *testing.T)
 	drover     bool
-	// allowsConversion gives every move from it that flag.
-	allowsConversion bool
 }
 
 func (s side) awaitSaved(t *testing.T) {
@@ -72,7 +70,6 @@ type queueAccount struct {
 	Found, Moved, Left, Gone, Consumers int
 	Held                                int
 	AtTarget                            int `json:"at_target"`
-	Repeats                             int `json:"possible_repeats"`
 	Skipped, Error                      string
 }
 
@@ -114,9 +111,6 @@ func startMover(t *testing.T, from, to side, args ...string) *mover {
 	m := &mover{exited: make(chan struct{})}
 	m.Cmd = exec.CommandContext(t.Context(), binary, append([]string{"migrate", "--json", "--url", string(to.api),
 		"--from", strings.Join(from.urls, ","), "--from-http", string(from.api)}, args...)...)
-	if from.allowsConversion {
-		m.Args = append(m.Args, "--allow-conversion")
-	}
 	if len(targets) > 1 { // A single address is the one that the mover finds by itself.
 		m.Args = append(m.Args, "--to", strings.Join(targets, ","))
 	}
@@ -432,7 +426,7 @@ func testCutOver(t *testing.T, from, to side) {
 	must(t, old.conn.Close())
 	eventually(t, "the consumer is gone", func() bool { state, _ := shop.inspect("busy"); return state.Messages == 2 && state.Consumers == 0 })
 	last := startMover(t, from, to).finish(t, 0)
-	wantEqual(t, "the same queue, later", last.of("busy"), queueAccount{Name: "busy", Found: 2, Moved: 2, AtTarget: 2, Repeats: 1})
+	wantEqual(t, "the same queue, later", last.of("busy"), queueAccount{Name: "busy", Found: 2, Moved: 2, AtTarget: 2})
 	wantEqual(t, "repeats", slices.Max(s.check(t, to, sent)), 0)
 	moved := dial(t, to.urls[0])
 	moved.expect("busy", "held", "waiting")

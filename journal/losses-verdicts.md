@@ -47,7 +47,7 @@ Fixed under cluster version 5. If the last consumer's connection broke, or the n
 Fixed from cluster version 5: [the queue keeps its letters](bugs/import-takes-a-misspelt-route-in-arguments.md) until the route exists.
 
 **15. A move from RabbitMQ strips AMQP 1.0.**
-Not fixed, by choice. Every move from RabbitMQ 4 now says that it converts. To read each batch over both protocols might find those messages, but [a first attempt](bugs/migrate-from-rabbitmq-strips-amqp-1-0.md) flagged the whole backlog as repeats.
+Not fixed, by choice. Every move from RabbitMQ 4 now says that it converts. To read each batch over both protocols might find those messages, but [a first attempt](bugs/migrate-from-rabbitmq-strips-amqp-1-0.md) flagged the whole backlog as repeats, and a second every dead letter.
 
 **16. A backup or move forgets that a job is in doubt, or would be stranded (a lead).**
 The doubt is fixed: [a delivery limit never drops](a-delivery-limit-never-drops.md), so there is no such mark to forget. The mark of a job that would be stranded: Fixed, since [tools mark what they bring](tools-mark-what-they-bring.md). That mark is stronger than the two that were forgotten.

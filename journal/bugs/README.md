@@ -47,6 +47,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [founder-waits-for-a-restarted-newcomer](founder-waits-for-a-restarted-newcomer.md) | A lone founder that reboots with one newcomer in its `--join` waits, unless that has run since it was refused |
 | [guesses-delay-right-logins](guesses-delay-right-logins.md) | Guesses at a password delay that user's right logins from the same address by up to 21 s |
 | [large-letter-waits-for-room](large-letter-waits-for-room.md) | A dead letter of over half a disk's free space waits until there is room |
+| [migrate-from-rabbitmq-strips-amqp-1-0](migrate-from-rabbitmq-strips-amqp-1-0.md) | A move from RabbitMQ can strip the fields that only AMQP 1.0 has |
 | [new-binding-waits-for-a-dead-node](new-binding-waits-for-a-dead-node.md) | A new binding waits about 5 s for a dead node |
 | [one-full-disk-refuses-new-queues](one-full-disk-refuses-new-queues.md) | In a cluster of three, one full disk can refuse all new queues, and an import's refused items are still logged |
 | [possible-result-stops-a-sessions-acks](possible-result-stops-a-sessions-acks.md) | At a limit, an AMQP 1.0 session that publishes while it holds deliveries cannot consume its way out |
@@ -70,7 +71,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [console-leaves-out-four-things](console-leaves-out-four-things.md) | The console leaves out bytes, a client's name, clients on a drained node, and the end of a purge |
 | [needless-refusals](needless-refusals.md) | Slow metadata can refuse what should pass |
 | [sound-nodes-blame-their-links](sound-nodes-blame-their-links.md) | On a large and crowded network, sound nodes blame their own links |
-| [migrate-from-rabbitmq-strips-amqp-1-0](migrate-from-rabbitmq-strips-amqp-1-0.md) | A move from RabbitMQ 4 stripped the fields that only AMQP 1.0 has |
+| [migrate-preview-harms-sound-queues](migrate-preview-harms-sound-queues.md) | The mover's preview reordered and flagged dead letters, and failed sound queues. It was never released |
 | [auto-delete-exchange-outlives-its-queue](auto-delete-exchange-outlives-its-queue.md) | An auto-delete exchange can outlive its last queue |
 | [deleted-administrator-can-waive](deleted-administrator-can-waive.md) | A deleted administrator can run `proceed-without` at a node that missed the deletion |
 | [traded-result-takes-another-route](traded-result-takes-another-route.md) | A result's second try was lost if it took another route |

@@ -29,5 +29,7 @@ The authors' reasons are listed by subject: [doubts](doubts-speed-for-v0.8.0.md)
 | The mark of `needless-refusals` | As strict; **a rest is not listed as open** | The test is the same, and the refusal after a grant has new ones. A commit is still refused without need if a slow answer meets an election or another deletion. Only [its file](../bugs/needless-refusals.md#limits) says so. |
 | The mark of `deleted-administrator-can-waive` | Stricter; **a rest is not listed as open** | The old test sent no waiver, and the new one does. A voter that dies between storing the deletion and hearing of its commit does not know of it. Only [its file](../bugs/deleted-administrator-can-waive.md#limits) says so, and no test plays that. |
 | The mark of `killed-mover-drops-a-last-attempt` | Rightly outdated; fixed | The attempt is still spent. But the mover now refuses a queue whose letters would be dropped, and the test checks the refusal and the kept message on both brokers. |
-| The mark of `migrate-from-rabbitmq-strips-amqp-1-0` | Rightly outdated; **a rest is not listed as open** | The message is refused, and keeps its subject at the source. The types of IDs and the milliseconds of a creation time are still converted unasked, which the runbook now says. [Its file](../bugs/migrate-from-rabbitmq-strips-amqp-1-0.md#cost) also names a race between the two reads. |
+| The mark of `migrate-from-rabbitmq-strips-amqp-1-0` | Rightly outdated; **a rest is not listed as open** | The message is refused, and keeps its subject at the source. The types of IDs and the milliseconds of a creation time are still converted unasked, which the runbook now says. [Its file](../bugs/migrate-from-rabbitmq-strips-amqp-1-0.md#the-second-attempt) also names a race between the two reads. |
 | The marks of `forgotten-bindings-drop-publishes`, `mqtt-repeats-after-a-failure`, `publish-follows-its-will`, `reports-that-mislead` and `stalled-devices-hold-up-a-sound-one` moved to other tests | As strict, or rightly outdated; still open | Each old case passes, and each rest has a marked test. The repeat with QoS 2 now needs DUP, as MQTT demands. The known issues had left out two forms that remain: a publish that another queue takes, and a repeat after a change of the metadata's leader. They have both now. |
+
+The mover's preview [was undone after this check](../bugs/migrate-preview-harms-sound-queues.md). The tests that had changed for it have their earlier form again, and its bug has its mark.

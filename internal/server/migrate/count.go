@@ -32,22 +32,6 @@ func isEmptyToItsConsumer(state amqp091.Queue) bool {
 // count returns a queue's true counts at the source, and puts them in its account.
 func (w *worker) count(ctx context.Context, q *queue) (state amqp091.Queue, err error) {
 	lostProbes := 0
-	probe := func() (empty bool, _ error) {
-		if w.job.previews(q) {
-			return w.probeWithoutCredit(ctx, q)
-		}
-		in, err := w.subscribe(q, 1)
-		if err != nil {
-			return false, err
-		}
-		if empty, err = w.probe(ctx, q, in); err == nil || isHindrance(err) {
-			return empty, err
-		}
-		if lostProbes++; q.noteLoss() || lostProbes == fruitlessMax {
-			return false, w.job.unreadable(q, in, err)
-		}
-		return false, err
-	}
 	err = retry(ctx, func() error {
 		if state, err = w.inspect(ctx, q); err != nil || state.Consumers > 0 || (state.Messages > 0 || q.countsTruly) && !q.lostSource {
 			return err
@@ -55,8 +39,18 @@ func (w *worker) count(ctx context.Context, q *queue) (state amqp091.Queue, err 
 		if w.job.hindranceOf(q) != nil { // A probe may take a message. Without one, countHeld has the last word.
 			return nil
 		}
-		empty, err := probe()
+		in, err := w.subscribe(q, 1)
 		if err != nil {
+			return err
+		}
+		empty, err := w.probe(ctx, q, in)
+		if isHindrance(err) {
+			return err
+		}
+		if err != nil {
+			if lostProbes++; q.noteLoss() || lostProbes == fruitlessMax {
+				return w.job.unreadable(q, in, err)
+			}
 			return err
 		}
 		q.lostSource = false
@@ -146,7 +140,7 @@ func (w *worker) moveProbed(ctx context.Context, q *queue, in *receiver, batch [
 // awaitRelease waits until the source no longer counts the worker's consumer, and returns its last answer. A quorum queue
 // counts it until it has applied the last acknowledgement, and the next count would take it for an application's.
 func (w *worker) awaitRelease(ctx context.Context, q *queue) (amqp091.Queue, error) {
-	for began := time.Now(); ; time.Sleep(min(time.Since(began), retryEvery/10)) {
+	for began := time.Now(); ; time.Sleep(retryEvery / 10) {
 		if state, err := w.inspect(ctx, q); err != nil || state.Consumers == 0 || time.Since(began) > releasePatience {
 			return state, err
 		}

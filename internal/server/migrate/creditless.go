@@ -69,25 +69,19 @@ func newAttacher(b *Broker, vhost string) *attacher {
 	return &attacher{broker: b, vhost: vhost, sessions: make(chan struct{}, sessionsAtOnce)}
 }
 
-// attach makes a link to the queue without credit, passes it to use unless that is nil, and ends it. Each has its own session, which an error would end.
-func (a *attacher) attach(ctx context.Context, q *queue, use func(context.Context, *amqp10.Receiver) error) error {
+// attach makes a link to the queue, gives it no credit, and ends it. Each has its own session, which an error would end.
+func (a *attacher) attach(ctx context.Context, q *queue) error {
 	a.sessions <- struct{}{}
 	defer func() { <-a.sessions }()
-	opening, cancel := context.WithTimeout(ctx, dialPatience)
+	ctx, cancel := context.WithTimeout(ctx, dialPatience)
 	defer cancel()
-	session, err := a.newSession(opening)
+	session, err := a.newSession(ctx)
 	if err != nil {
 		return err
-	}
-	if use == nil {
-		ctx = opening
 	}
 	defer session.Close(ctx)
 	const noCredit = -1
 	receiver, err := session.NewReceiver(ctx, "/queues/"+url.PathEscape(q.Name), &amqp10.ReceiverOptions{Credit: noCredit})
-	if err == nil && use != nil {
-		err = use(ctx, receiver)
-	}
 	if err != nil {
 		return err
 	}
@@ -129,7 +123,7 @@ func (a *attacher) connect(ctx context.Context) error {
 
 func (a *attacher) close() {
 	if a.conn != nil {
-		_ = a.conn.Close() // The broker takes back whatever it holds.
+		_ = a.conn.Close() // It holds no message.
 		a.conn = nil
 	}
 }

@@ -160,7 +160,7 @@ func (k keeper) run(ctx context.Context, queues []*queue, atOnce int) {
 			return false
 		}
 		if k.job.fromProduct.atLeast(4, 0) {
-			return consumeNothing(ch, state, func() error { return attacher.attach(ctx, q, nil) })
+			return consumeNothing(ch, state, func() error { return attacher.attach(ctx, q) })
 		}
 		return consumeNothing(ch, state, func() error { return consumeWithoutCredit(ch, q) })
 	}

@@ -87,8 +87,6 @@ func (j *Job) hindranceOf(q *queue) error {
 		return errExpires
 	case q.mayConvert && !j.AllowConversion:
 		return errMayConvert
-	case j.fromProduct.convertsUnseen() && !j.AllowConversion && !j.previews(q):
-		return errCannotTell
 	}
 	return nil
 }

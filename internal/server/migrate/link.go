@@ -167,7 +167,7 @@ func refused(err error) bool {
 
 // isFinal reports whether err is the mover's own decision to stop.
 func isFinal(err error) bool {
-	return isHindrance(err) || slices.ContainsFunc([]error{errUnreadable, errKilled, errFull, errOverfull, errReorders, errConverts, errUnseen, errNoPreview}, func(final error) bool { return errors.Is(err, final) })
+	return isHindrance(err) || slices.ContainsFunc([]error{errUnreadable, errKilled, errFull, errOverfull, errReorders, errConverts}, func(final error) bool { return errors.Is(err, final) })
 }
 
 // retry calls try until it succeeds or is refused, patience runs out, or ctx ends.

@@ -182,7 +182,7 @@ func (q *queue) fail(err error) {
 
 // mayPass is false if another try could cost a delivery attempt, or repeat messages.
 func mayPass(err error) bool {
-	return (isHindrance(err) || isConnectionLimit(err) || isAway(err) || errors.Is(err, errFull) || errors.Is(err, errOtherConsumer) || errors.Is(err, errUnseen)) && !errors.Is(err, errUnreadable)
+	return (isHindrance(err) || isConnectionLimit(err) || isAway(err) || errors.Is(err, errFull) || errors.Is(err, errOtherConsumer)) && !errors.Is(err, errUnreadable)
 }
 
 func (q *queue) hasFailedForGood() bool { return q.Error != "" && !q.mayRecover }
@@ -318,7 +318,6 @@ func (j *Job) Close() {
 	for _, w := range j.workers {
 		closing.Go(w.from.close)
 		closing.Go(w.to.close)
-		closing.Go(w.closePreviewer)
 	}
 	closing.Wait()
 }

@@ -37,8 +37,6 @@ type worker struct {
 	from, to link
 	// out is the sender of the move that is under way, if one is.
 	out *sender
-	// previewer is nil until the first preview.
-	previewer *attacher
 }
 
 // move moves as many messages as the queue has now.
@@ -51,8 +49,7 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 	if err := w.job.hindranceOf(q); err != nil {
 		return err
 	}
-	// Possible repeats do not count towards the goal, since a fault can add to them.
-	first, goal := q.Moved, q.Moved-q.Repeats+state.Messages
+	goal := q.Moved + state.Messages
 	if q.isFragile && q.stopsAtPriority() {
 		return errMayReorder
 	}
@@ -85,18 +82,14 @@ func (w *worker) move(ctx context.Context, q *queue) error {
 		if fruitless++; q.Moved > before {
 			fruitless = 0
 		}
-		if errors.Is(err, errUnseen) && q.Moved > before {
-			err = nil
-		}
-		isCutShort := q.singles > 0 || in.preview != nil || q.isKeyed && in.confirmed < in.quota
+		isCutShort := q.singles > 0 || q.isKeyed && in.confirmed < in.quota
 		q.singles = max(q.singles-(q.Moved-before), 0)
-		if isCutShort && !q.Withheld && err == nil && ctx.Err() == nil && before < q.Moved && q.Moved-q.Repeats < goal {
-			_, _ = w.awaitRelease(ctx, q) // The next consumer meets the same error.
+		if isCutShort && !q.Withheld && err == nil && ctx.Err() == nil && before < q.Moved && q.Moved < goal {
 			continue
 		}
 		if q.lostSource = errors.Is(err, errSourceLost); !q.lostSource {
 			q.losses = 0
-			return out.conclude(err, q.Moved > first)
+			return out.conclude(err, q.Moved > before)
 		}
 		if q.noteLoss() || fruitless == fruitlessMax {
 			return w.job.unreadable(q, in, err)

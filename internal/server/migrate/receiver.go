@@ -30,8 +30,6 @@ type message struct {
 	isLast bool
 	// isConverted says that it has lost its sections of AMQP 1.0.
 	isConverted bool
-	// isUnseen says that its receiver has a preview, which lacks it.
-	isUnseen bool
 }
 
 // receiver is the consumer of one queue at the source. It uses the link's lasting channel, which has no other.
@@ -52,8 +50,6 @@ type receiver struct {
 	received uint64
 	// ahead has the deliveries that mustKeep or cancel has read, and take has yet to return.
 	ahead []message
-	// preview is nil unless the source needs one.
-	preview *preview
 }
 
 // consume fails while the queue has another consumer. After a broken connection that is the worker's
@@ -66,22 +62,10 @@ func (w *worker) consume(ctx context.Context, q *queue) (*receiver, error) {
 	if state.Consumers > 0 {
 		return nil, errOtherConsumer
 	}
-	quota := q.room.quota(state.Messages)
 	if q.singles > 0 {
-		quota = min(quota, 1)
+		state.Messages = min(state.Messages, 1)
 	}
-	if !w.job.previews(q) || quota == 0 {
-		return w.subscribe(q, quota)
-	}
-	p, err := w.preview(ctx, q, min(quota, q.windowNow(), batchMax), state.Messages)
-	if err != nil {
-		return nil, err
-	}
-	in, err := w.subscribe(q, min(quota, p.count))
-	if err == nil {
-		in.preview = p
-	}
-	return in, err
+	return w.subscribe(q, q.room.quota(state.Messages))
 }
 
 func (w *worker) subscribe(q *queue, quota int) (*receiver, error) {
@@ -199,8 +183,7 @@ func (r *receiver) messageOf(d amqp091.Delivery) message {
 	} else if d.Redelivered && r.queue.countsDeliveries { // Drover's classic queues have a limit, and do not show the count.
 		returns = unlimited - 1
 	}
-	m.isLast = returns >= r.queue.deliveryLimit
-	if wasFirst := r.preview.undo(&m, r.queue.countsDeliveries); !wasFirst && r.queue.countsDeliveries {
+	if m.isLast = returns >= r.queue.deliveryLimit; r.queue.countsDeliveries {
 		m.Header = withoutCounters(m.Header, d.Redelivered)
 	}
 	return m

@@ -5,7 +5,7 @@ As of 2027-01-10. v0.7.0 is the latest release. Since `efdab116`, main has clust
 
 The designs behind the fixes are [a message needs a reason to go](a-message-needs-a-reason-to-go.md), [expiry needs proof](expiry-needs-proof.md), [restores in parts](restores-in-parts.md), [a window for moves](a-window-for-moves.md),
 [snapshots in parts](snapshots-in-parts.md), [awake queues pay](awake-queues-pay.md), [patterns take arguments](patterns-take-arguments.md), and MQTT's [orderly end](mqtt-orderly-end.md) and [slow subscribers](mqtt-slow-subscribers.md).
-**The product grew by about 11,500 lines.** The code that serves only version 5 is not yet deleted.
+**The product grew by about 11,300 lines.** The code that serves only version 5 is not yet deleted.
 
 ## Open, worst first
 
@@ -14,6 +14,7 @@ The designs behind the fixes are [a message needs a reason to go](a-message-need
 | loss | [An AMQP 1.0 worker ignores an outcome](bugs/late-ack-follows-an-unread-rejection.md) | Only an ack within 50 ms is covered. [That fix](a-result-in-exchange-for-its-job.md) bred four bugs, and lets a queue pass its limit. Weigh it again. |
 | loss | [A request behind a proxy](bugs/request-behind-a-proxy-takes-later-messages.md) | A round trip was built, and lost. |
 | loss | [Forgotten bindings](bugs/forgotten-bindings-drop-publishes.md), and [letters that have filled the disks](bugs/delete-on-full-disks-drops-letters.md) | Both were narrowed. See each file. |
+| loss | [Stripped fields](bugs/migrate-from-rabbitmq-strips-amqp-1-0.md) | A preview was built, [harmed sound queues](bugs/migrate-preview-harms-sound-queues.md), and was undone. |
 | loss | [Snapshots of most disks](bugs/snapshots-of-most-disks-lose-messages.md) | No fix is possible, and an attempt to refute that failed. |
 | wrong answer | [Keys](bugs/keys-lose-their-order-or-their-one-holder.md), [order behind a proxy](bugs/consumer-overtakes-behind-a-proxy.md), [a late first delivery](bugs/first-delivery-is-read-after-its-repeat.md), [large commits](bugs/some-commits-are-not-atomic.md), [QoS 2](bugs/mqtt-repeats-after-a-failure.md), [a publish after its will](bugs/publish-follows-its-will.md) | Holding moved keys back. |
 | security | [Access that outlasts its removal](bugs/access-outlasts-its-removal.md), and [an old removed node](bugs/removed-node-of-an-old-release-keeps-its-messages.md) | See each file. |
@@ -27,7 +28,7 @@ The files of the consumer behind a proxy, the late delivery and the snapshots re
 These are open, and have neither a file nor a test:
 
 - [Thousands of logins at one node](logins-after-a-move.md) take a minute.
-- The rests of three fixes: [a needless refusal](bugs/needless-refusals.md#limits), [a deleted administrator's waiver](bugs/deleted-administrator-can-waive.md#limits), and [what a move still converts](bugs/migrate-from-rabbitmq-strips-amqp-1-0.md).
+- The rests of two fixes: [a needless refusal](bugs/needless-refusals.md#limits), and [a deleted administrator's waiver](bugs/deleted-administrator-can-waive.md#limits).
 - One simulated drain never ended, since a staying disk filled while the leaver was cut off and the plans flipped with its alarm. That was seed 10 of `TestGrowingDrains` on a branch, and 48 seeds pass on main.
 - With confirms of over 100 ms and little spare room, [a narrowed door stays narrow](busy-queues-on-a-crowded-network.md).
 - The manual's contradictions, and the promises that were weakened since v0.5.0, have no verdicts yet.
@@ -39,7 +40,7 @@ These are open, and have neither a file nor a test:
 |---|---|---|---|
 | [a rack at full size](real-machines-for-v0.8.0.md) | 17.9 s | 6.8 s in the best run, and **180 s** in the worst | 3 s, missed |
 | its p99 over the steady one, and the steady one over the bare program's | | not shown, since the network could not carry the busiest queues | 2; 1.8 |
-| [from the last fault in a dense drain until converged](faults-in-mid-drain.md) | 49.7 s | 7.5 s. An old disk that returns twice has taken 30 s. | 10 s |
+| [from the last fault in a dense drain until converged](faults-in-mid-drain.md) | 49.7 s | 7.5 s. Later runs on eight cores took 0.6 to 2.1. | 10 s |
 | the slowest confirm meanwhile | 1.1 s | 0.85 s | 2 s |
 | [from the start of all dense nodes until the p99 is under 30 ms](after-a-blackout.md) | 9.9 s | 6.2 s | 3 s, missed |
 | [a rack of 12,000 queues with backlogs](a-rack-with-many-backlogs.md) | over 130 s, on a starved host | 7.2 s, and no gain beyond the noise | 3 s, missed |
@@ -61,8 +62,8 @@ Models made these, on real processes and a crowded machine. Each find had a cont
 | the fixes of backups and moves | to `d57c5d32` | 3 losses, 2 wrong answers, 5 hangs | fixed; seven were new |
 | the fixes of drains, disks and memory | to `dcd9aa4f` | 1 hang | new; [a part is open](bugs/lagging-follower-cannot-catch-up-on-full-disks.md) |
 | a record against the promises, 169,000 confirms over three protocols, and the latest fixes | to `e52e8635` | 3 losses, 1 wrong answer, 1 hang | a result that takes another route and [stalled devices](bugs/stalled-devices-hold-up-a-sound-one.md) are open; three were new |
-| the work on speed, with old disks, blackouts and rolls: 537,000 confirms | to `e97fb0f6` | 1 missing audit record, 1 wait of 30 s | both were new; the record is fixed |
-| the later fixes for clients and moves | to `8d276ba5` | 2 wrong answers of the mover | both were new |
+| the work on speed, with old disks, blackouts and rolls: 537,000 confirms | to `e97fb0f6` | 1 missing audit record, 1 wait of 30 s | both were new, and have fixes; the wait's was not tried with the check's script |
+| the later fixes for clients and moves | to `8d276ba5` | 1 loss, 2 wrong answers and 1 hang, all in the mover's new preview | the preview is undone |
 
 **Most finds in the fixed code came with the fixes.** Changed tests had [one check](test-changes/check-for-v0.8.0.md) and [another](test-changes/second-check-for-v0.8.0.md).
 The whole promise check, which is not in CI and may have outdated acts, has not run on this code.
@@ -112,4 +113,4 @@ Only the last run had a quiet host. In the four with like disturbance, a publish
 | `a84244fa` | 2,461 | failed, and was stopped near its end, under a load of 110: the linter, six tests, and two tests under the race detector that passed their 30 minutes |
 | `25926b22` | 2,094 | failed, under load: five tests. Three led to fixes of the product, one to a change of a runbook's words, and one new test could miss the block that it waited for |
 | `abb855a9` | 1,613; 1,466 | passed, and then failed in [a test of Paho's that races the broker](test-changes/paho-races-the-broker.md) |
-| `a8388391` | over 2,500 | failed, under a load of 160: a fault of the product in a handover, a test that too few seeds set, a model whose disk lacked a key, and the same two tests under the race detector |
+| `a8388391` | 2,766 | failed, under a load of 160: a fault of the product in a handover, a test that too few seeds set, a model whose disk lacked a key, and the same two tests under the race detector |

@@ -57,7 +57,7 @@ Recovery, the filling of copies and the pacing of moves were rewritten after `52
 | [a mover that hung](migrate-hangs-after-an-interrupt.md) | `migrate --follow` once did not end after an interrupt; the search for its cause |
 | [one pace for moves](one-pace-for-moves.md) | shelves and single queues share one rate, which follows the tail of the confirms; the tail of a drain; each missed row's roofline |
 | [faults in mid-drain](faults-in-mid-drain.md) | which timers kept a cluster from converging, and how an old disk boards shelves without waking them |
-| [a window for moves](a-window-for-moves.md) | why a rate of moves beat the clients' door, and why the window follows the worst node and not one's own |
+| [a window for moves](a-window-for-moves.md) | why a rate of moves beat the clients' door, and why one window for the worst node failed at full size |
 | [the metadata in a drain](the-metadata-in-a-drain.md) | its own copy in a quarter of the bytes; a plan in three entries; members packed off the loop; what a seat and a new leader still cost |
 | [waits in a move](waits-in-a-move.md) | the round trips and timers between a plan and a leaver's last copy; what ends a rack's drain at full size |
 | [the end of a drain](the-end-of-a-drain.md) | a trace at full size: the metadata's leader was the limit, and not the pace; shelves report less; the metadata's own move |

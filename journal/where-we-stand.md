@@ -13,6 +13,7 @@ The designs behind the fixes are [a message needs a reason to go](a-message-need
 |---|---|---|
 | loss | [An AMQP 1.0 worker ignores an outcome](bugs/late-ack-follows-an-unread-rejection.md) | Only an ack within 50 ms is covered. [That fix](a-result-in-exchange-for-its-job.md) bred four bugs, and lets a queue pass its limit. Weigh it again. |
 | loss | [A request behind a proxy](bugs/request-behind-a-proxy-takes-later-messages.md) | A round trip was built, and lost. |
+| loss | [Given-up voters that return together](bugs/given-up-voters-serve-the-old-metadata.md) | Hear every reachable voter before electing. No attempt yet. |
 | loss | [Forgotten bindings](bugs/forgotten-bindings-drop-publishes.md), and [letters that have filled the disks](bugs/delete-on-full-disks-drops-letters.md) | Both were narrowed. See each file. |
 | loss | [Stripped fields](bugs/migrate-from-rabbitmq-strips-amqp-1-0.md) | A preview was built, [harmed sound queues](bugs/migrate-preview-harms-sound-queues.md), and was undone. |
 | loss | [Snapshots of most disks](bugs/snapshots-of-most-disks-lose-messages.md) | No fix is possible, and an attempt to refute that failed. |
@@ -30,6 +31,7 @@ These are open, and have neither a file nor a test:
 - [Thousands of logins at one node](logins-after-a-move.md) take a minute.
 - The rests of two fixes: [a needless refusal](bugs/needless-refusals.md#limits), and [a deleted administrator's waiver](bugs/deleted-administrator-can-waive.md#limits).
 - One simulated drain never ended, since a staying disk filled while the leaver was cut off and the plans flipped with its alarm. That was seed 10 of `TestGrowingDrains` on a branch, and 48 seeds pass on main.
+- A node whose own traffic fills several paths may still be called slow.
 - With confirms of over 100 ms and little spare room, [a narrowed door stays narrow](busy-queues-on-a-crowded-network.md).
 - The manual's contradictions, and the promises that were weakened since v0.5.0, have no verdicts yet.
 - Why RabbitMQ once left [a mover's question](migrate-hangs-after-an-interrupt.md) unanswered is not known. Every call now has a deadline.
@@ -63,7 +65,7 @@ Models made these, on real processes and a crowded machine. Each find had a cont
 | the fixes of drains, disks and memory | to `dcd9aa4f` | 1 hang | new; [a part is open](bugs/lagging-follower-cannot-catch-up-on-full-disks.md) |
 | a record against the promises, 169,000 confirms over three protocols, and the latest fixes | to `e52e8635` | 3 losses, 1 wrong answer, 1 hang | a result that takes another route and [stalled devices](bugs/stalled-devices-hold-up-a-sound-one.md) are open; three were new |
 | the work on speed, with old disks, blackouts and rolls: 537,000 confirms | to `e97fb0f6` | 1 missing audit record, 1 wait of 30 s | both were new, and have fixes; the wait's was not tried with the check's script |
-| the later fixes for clients and moves | to `8d276ba5` | 1 loss, 2 wrong answers and 1 hang, all in the mover's new preview | the preview is undone |
+| the later fixes for clients and moves | to `8d276ba5` | 2 losses, 2 wrong answers, 1 hang | all but the given-up voters came with the mover's preview, which is undone |
 
 **Most finds in the fixed code came with the fixes.** Changed tests had [one check](test-changes/check-for-v0.8.0.md) and [another](test-changes/second-check-for-v0.8.0.md).
 The whole promise check, which is not in CI and may have outdated acts, has not run on this code.
@@ -73,6 +75,7 @@ The whole promise check, which is not in CI and may have outdated acts, has not 
 Seen, and not traced:
 
 - An exclusive queue gave its owner an acked message again, flagged, around a cut of a third node.
+- A move from RabbitMQ once dropped a `reply_to` or a property's key of over 255 bytes without a word. `bindings_lost` says "dropped" in the hour in which the quarantine keeps them.
 - A healthy blackout floods the log with `copies_waiting`.
 - On starved cores, nodes that nobody had paused once reported `node_frozen`. [Idle nodes' shared wake-ups](idle-wake-ups.md) may have a part in that.
 - On a node of 256 MiB with 4,000 exclusive queues, a publish to an idle queue waited over 60 s. `efdab116` does the same.
@@ -90,6 +93,8 @@ By reading, but for [two that were no losses](leads-that-were-no-losses.md):
 - A result whose verdict is lost can be both consumed and quarantined.
 - [A forked configuration](bugs/restored-voters-have-the-true-metadata-erased.md) still reaches the leader's view of the metadata's group.
 - The window for moves paces neither a node's intake of the plan nor fetched bytes.
+- A crowd's lookups do not say how long a queue has been missing, so commits may again be refused without need.
+- Spills and backups get only their floor during a long drain, which was not tried.
 - A change of rights reviews all of a user's connections in one turn.
 
 ## What the fixes cost

@@ -12,6 +12,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 | [publish-follows-its-will](publish-follows-its-will.md) | A device's publish to another topic can follow its will, if its node is cut off |
 | [access-outlasts-its-removal](access-outlasts-its-removal.md) | Access outlasts its removal |
 | [reports-that-mislead](reports-that-mislead.md) | The age of the oldest message is too low after a salvage |
+| [given-up-voters-serve-the-old-metadata](given-up-voters-serve-the-old-metadata.md) | Voters that a recovery gave up can return together, and confirm by the old bindings |
 | [forgotten-bindings-drop-publishes](forgotten-bindings-drop-publishes.md) | After a recovery of the metadata, some publishes for forgotten bindings are confirmed and dropped |
 | [delete-on-full-disks-drops-letters](delete-on-full-disks-drops-letters.md) | A plain delete drops the `at-least-once` letters that have filled the disks |
 | [lagging-follower-cannot-catch-up-on-full-disks](lagging-follower-cannot-catch-up-on-full-disks.md) | A follower that lagged while all disks filled up may have no room to catch up |
